@@ -72,8 +72,6 @@ export type Load = { amount: number } & (
       mergedAmount?: number;
       /** Whether the absorbed allowances were unloaded first. */
       hasUnloaded?: boolean;
-      /** The bank has shown payments that this database lacks, so a copy may have had the answer. */
-      isDatabaseCopy?: boolean;
     }
   | { state: "loaded" }
   /** A new key or a restore of the database has left the outcome unknown. */

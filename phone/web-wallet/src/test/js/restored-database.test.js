@@ -1,14 +1,17 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { DENY_LIST } from "#web-wallet/protocol/messages.js";
+import { EPOCH_KEY_ID_OFFSET } from "#web-wallet/protocol/restore-epoch.js";
+import { removeWallet } from "#web-wallet/wallet/enrolment.js";
 import { synchronizeWallet, unloadAllowances } from "#web-wallet/wallet/online.js";
 import { acceptPayment } from "#web-wallet/wallet/payee.js";
 import { confirmPayment, payRequest } from "#web-wallet/wallet/payer.js";
 import { cancelRequest, requestPayment } from "#web-wallet/wallet/requests.js";
 import { EMPTY_BUNDLE, importBundle, listPackets } from "#web-wallet/wallet/relay.js";
 import { deleteCounter, writeCounter } from "#web-wallet/wallet/serial-counter.js";
-import { requireValue } from "./fixtures.js";
+import { requireValue, signAsBank } from "./fixtures.js";
 import { Store } from "#web-wallet/wallet/store.js";
-import { HOUR_MILLIS } from "./fake-ledger.js";
+import { HOUR_MILLIS, OPENING_BALANCE } from "./fake-ledger.js";
 import {
   createModifyingNetwork,
   forgetSpending,
@@ -199,6 +202,9 @@ test("synchronizeWallet_restoreLosesADeclinedPaymentAndItsRefund_repeatsNoRefund
   await synchronizeWallet(payee);
 
   assert.ok(!targets.some((target) => target.endsWith("/refunds")));
+  const { paymentId, refundId } = requireValue((await payee.database.getAll("refunds"))[0]);
+  assert.equal(refundId.slice(0, 8), paymentId.slice(0, 8));
+  await assert.doesNotReject(removeWallet(payee));
 });
 
 test("synchronizeWallet_declineOffsetsAPaymentOfAReleasedAllowance_neitherSignsNorSpends", async () => {
@@ -256,4 +262,67 @@ test("synchronizeWallet_sentMergeAndUnavailableStatement_waitsForIt", async () =
   simulation.gateway.unavailablePart = undefined;
   await synchronizeWallet(payer);
   assert.equal(await getSpendableAmount(payer), 1400);
+});
+
+for (const source of ["status", "statement"]) {
+  test(`synchronizeWallet_forgottenLoadHasPaid_stopsSpendingTheEarlierAllowance: ${source}`, async () => {
+    const { simulation, payer, payee } = await startMarket();
+    const account = await payer.requireSetting("account");
+    const earlier = requireValue((await payer.database.getAll("allowances"))[0]);
+    // Without its counter, the allowance is not merged.
+    deleteCounter(earlier);
+    await loadMoney(payer, 2000);
+    await runSale(payer, payee, 1500);
+    await synchronizeWallet(payee);
+    if (source === "status") simulation.gateway.unavailablePart = "statement";
+    else simulation.network = createModifyingNetwork(({ status }) => status?.usages.splice(0));
+
+    await payer.commitChanges({ account }, (transaction) => [
+      transaction.objectStore("allowances").clear(),
+      transaction.objectStore("payments").clear(),
+      transaction.objectStore("allowances").put(earlier),
+    ]);
+    await Promise.allSettled([synchronizeWallet(payer)]);
+
+    assert.ok((await payer.database.getAll("allowances")).every((record) => !record.isSpendable));
+    simulation.gateway.unavailablePart = undefined;
+    await loadMoney(payer, 70);
+    await synchronizeWallet(payer);
+    assert.equal(await getSpendableAmount(payer), 70);
+  });
+}
+
+test("synchronizeWallet_copyWhoseLoadHasNotReachedTheBank_doesNotSendIt", async () => {
+  const { simulation, payer, payee } = await startMarket();
+  simulation.network = (target, _options, forward) =>
+    target.endsWith("/allowances") ? Promise.reject(new TypeError("connection reset")) : forward();
+  await assert.rejects(loadMoney(payer, 500));
+  simulation.network = RELIABLE_NETWORK;
+  await runSale(payer, payee, 100);
+  await synchronizeWallet(payee);
+  await forgetSpending(payer);
+
+  await synchronizeWallet(payer);
+
+  assert.equal((await payer.requireSetting("account")).load?.state, "interrupted");
+  assert.equal((await simulation.getBankAccount(payer)).balance, OPENING_BALANCE - 1000);
+});
+
+test("synchronizeWallet_restoredBankWithAnEarlierDate_replacesTheDenyList", async () => {
+  const { simulation, payee } = await startMarket();
+  const restoreBank = simulation.gateway.createBackup();
+  const publishList = async (/** @type {number} */ issuedAtMillis, /** @type {string} */ entry) => {
+    const keyIds = simulation.gateway.certificates
+      .filter(({ purpose, keyId }) => purpose === "signing" && keyId < EPOCH_KEY_ID_OFFSET)
+      .map(({ keyId }) => keyId);
+    const body = { issuedAtMillis, fingerprints: [entry], signingKeyId: Math.max(...keyIds) };
+    simulation.gateway.denyList = DENY_LIST.encode(await signAsBank(DENY_LIST, body));
+    await synchronizeWallet(payee);
+    assert.deepEqual((await payee.getSetting("denyList"))?.fingerprints, [entry]);
+  };
+  await publishList(9, "0000000001");
+
+  await restoreBank();
+
+  await publishList(2, "0000000002");
 });

@@ -9,6 +9,7 @@ import { renderButton, renderCopyButton, renderNotice, renderOutcome } from "../
 import { formatAmount } from "../wallet/money.js";
 import { isOverdue } from "../wallet/payment-record.js";
 import {
+  awaitsDeclinedPayment,
   dismissRefusedRefunds,
   getRefundableAmount,
   listRefunds,
@@ -39,7 +40,7 @@ export async function renderPayment(app, paymentId) {
   const { label, severity, text } = describePayment(record, context.nowMillis);
   const refunds = await listRefunds(app.store, paymentId);
   const content = html`
-    ${refunds.map((refund) => renderUnpaidRefund(app, context, refund))}
+    ${refunds.filter((refund) => !awaitsDeclinedPayment(refund, record)).map((refund) => renderUnpaidRefund(app, context, refund))}
     ${renderOutcome(severity, label, formatAmount(currency, payment.amount), text)}
     <dl class="card details">
       ${

@@ -45,7 +45,9 @@ export async function storeAllowanceList(store, firstPage) {
     // Only the statement tells which payments of a released allowance have settled.
     const updated = { ...account, statementVersion: undefined };
     for (const { allowance, usedSerialCount, isSpendable } of removed) {
-      if (!isSpendable || !(await hasUnsettledPayment(store, allowance.allowanceId))) continue;
+      // In the bank's sums, a payment that has not settled can hide a forgotten one.
+      const payments = await listPayments(store, allowance.allowanceId);
+      if (!isSpendable || payments.every(({ state }) => state === "settled")) continue;
       updated.releasedSerials = {
         ...updated.releasedSerials,
         [allowance.allowanceId]: allowance.firstSerial + usedSerialCount,
@@ -78,12 +80,21 @@ export function storeUsages(store, usages) {
     /** @type {AllowanceRecord[]} */
     const outdated = [];
     let isCopy = false;
-    for (const { allowance, ...held } of await store.database.getAll("allowances")) {
+    const stored = await store.database.getAll("allowances");
+    for (const { allowance, ...held } of stored) {
       const usage = usages.find(({ firstSerial }) => firstSerial === allowance.firstSerial);
       if (!usage) continue;
       const spentAmount = allowance.ceiling - usage.unspentAmount;
       if (usage.decidedCount <= held.usedSerialCount && spentAmount <= held.spentAmount) continue;
-      isCopy ||= held.isSpendable;
+      // A wallet's serials ascend, so a copy that has paid under a later allowance had the earlier.
+      const followsSpendable = stored.some(
+        ({ isSpendable, allowance: { payerKey, firstSerial } }) =>
+          isSpendable && payerKey === allowance.payerKey && firstSerial < allowance.firstSerial,
+      );
+      isCopy ||=
+        held.isSpendable ||
+        (followsSpendable &&
+          usage.decidedCount > (await listPayments(store, allowance.allowanceId)).length);
       outdated.push({
         allowance,
         usedSerialCount: usage.decidedCount,
@@ -93,7 +104,7 @@ export function storeUsages(store, usages) {
     }
     if (outdated.length === 0) return;
     // The forgotten payments may be under any allowance.
-    const others = isCopy ? await store.database.getAll("allowances") : [];
+    const others = isCopy ? stored : [];
     outdated.unshift(...others.map((record) => ({ ...record, isSpendable: false })));
     // The statement has the payments, but its version does not follow the wallet's own.
     const account = { ...(await store.requireSetting("account")), statementVersion: undefined };
@@ -105,24 +116,24 @@ export function storeUsages(store, usages) {
 }
 
 /**
- * Returns the account of a database that has proved to be a copy.
+ * Returns the account of a database that has proved to be a copy. Its original may have had the
+ * answer to a sent load, so the allowance could not be spent.
  * @param {Settings["account"]} account
  * @returns {Settings["account"]}
  */
 export function guardSentLoad(account) {
   const { load } = account;
-  return load?.state === "sent" ? { ...account, load: { ...load, isDatabaseCopy: true } } : account;
+  if (load?.state !== "sent") return account;
+  return { ...account, load: { state: "interrupted", amount: load.amount } };
 }
 
 /**
- * In the bank's sums, such a payment can hide a forgotten one.
  * @param {Store} store
  * @param {string} allowanceId
  */
-async function hasUnsettledPayment({ database }, allowanceId) {
+function listPayments({ database }, allowanceId) {
   const range = IDBKeyRange.bound([allowanceId, -Infinity], [allowanceId, Infinity]);
-  const records = await database.getAllFromIndex("payments", "serial", range);
-  return records.some(({ state }) => state !== "settled");
+  return database.getAllFromIndex("payments", "serial", range);
 }
 
 /**

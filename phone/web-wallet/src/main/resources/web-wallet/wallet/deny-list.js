@@ -4,6 +4,7 @@ import { findSigningKey, verifyBankSignature } from "../protocol/bank-keys.js";
 import { concatBytes, decodeBase64Url, decodeHex } from "../protocol/bytes.js";
 import { decodeValue } from "../protocol/codec.js";
 import { DENY_LIST } from "../protocol/messages.js";
+import { listEpochs } from "../protocol/restore-epoch.js";
 import { computeDigest, encodeDomain } from "../protocol/signatures.js";
 
 /** @import { Store } from "./store.js" */
@@ -24,7 +25,12 @@ export async function storeDenyList(store, encoded) {
   const known = await findDenyList(store);
   const denyList = decodeValue(DENY_LIST, decodeBase64Url(encoded));
   const { keys } = await store.requireSetting("bank");
-  const isNewer = !known || denyList.issuedAtMillis > known.issuedAtMillis;
+  // A restored bank resumes at the backup's time, so its lists can have earlier dates.
+  const precedesRestore = (/** @type {typeof denyList} */ { signingKeyId }) =>
+    listEpochs(keys).some((epoch) => signingKeyId < epoch.firstSigningKeyId);
+  const isNewer =
+    !precedesRestore(denyList) &&
+    (!known || precedesRestore(known) || denyList.issuedAtMillis > known.issuedAtMillis);
   if (isNewer && (await verifyBankSignature(keys, DENY_LIST, denyList))) {
     await store.runExclusive(() => store.commitChanges({ denyList }));
   }

@@ -5,6 +5,7 @@ import { computeDigest, generateWalletKey } from "../protocol/signatures.js";
 import { decodeIdentity, runOnline, storeBankInfo } from "./bank.js";
 import { callJson, GatewayError } from "./gateway.js";
 import { listPendingPayments } from "./payments.js";
+import { awaitsDeclinedPayment } from "./refunds.js";
 import { WalletError } from "./wallet-error.js";
 
 /** @import * as api from "../../../types/api.js" */
@@ -115,9 +116,11 @@ export function removeWallet(store) {
     if ((await listPendingPayments(store)).length > 0) {
       throw new WalletError("Some payments are still pending. Let them reach the bank first.");
     }
-    const owedCount =
-      (await store.database.countFromIndex("payments", "refundDue")) +
-      (await store.database.countFromIndex("refunds", "state", "queued"));
+    let owedCount = await store.database.countFromIndex("payments", "refundDue");
+    for (const refund of await store.database.getAllFromIndex("refunds", "state", "queued")) {
+      const record = await store.database.get("payments", refund.paymentId);
+      if (!awaitsDeclinedPayment(refund, record)) owedCount++;
+    }
     if (owedCount > 0 && !(await store.requireSetting("account")).isLockedOut) {
       throw new WalletError("Some refunds are not paid yet. Let them reach the bank first.");
     }

@@ -87,9 +87,11 @@ export async function finishLoad(store, session) {
  * @returns {Promise<boolean>}
  */
 async function sendLoad(store, session) {
+  if ((await store.requireSetting("account")).load?.state !== "sent") return false;
+  await session.uploadNewPackets();
+  // That response may have proved this database a copy, which ends the load.
   const { load } = await store.requireSetting("account");
   if (load?.state !== "sent") return false;
-  await session.uploadNewPackets();
   // The balance may not cover the ceiling until the unloads have settled.
   if ((await listPendingUnloads(store)).length > 0) return false;
   // The answer makes the wallet unload the merged allowances.
@@ -211,9 +213,8 @@ async function storeAllowance(store, session, sentLoad, issued, isInBalance) {
     const isGuarded =
       sentLoad.mergedAmount === undefined ||
       hasSentLoad(context.account.walletId, sentLoad.requestSequence);
-    const { load } = context.account;
     // A copy that has had the answer has also unloaded the merged allowances.
-    const isCopy = !isSpendable || (load?.state === "sent" && load.isDatabaseCopy === true);
+    const isCopy = !isSpendable;
     if (isGuarded && !isCopy && !isBehindCounter(record)) writeCounter(record);
     const unloads = isCopy ? [] : await signUnloads(context, merged);
     // The merged allowances have paid this since the load was sent, and the user did not ask for it.

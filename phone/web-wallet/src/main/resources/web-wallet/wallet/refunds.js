@@ -12,6 +12,9 @@ import { WalletError } from "./wallet-error.js";
 /** With status 422, the answers that the bank repeats for an id. Any other judges one attempt. */
 const FINAL_ERROR_CODES = ["wallet_frozen", "wallet_blocked", "reference_conflict"];
 
+/** Of a payment's id, which start the id of its refund if it is declined. Other devices check that. */
+const DECLINE_PREFIX_DIGIT_COUNT = 8;
+
 /** @param {Pick<Context, "account">} context */
 export function mayRefund({ account }) {
   return account.device?.mayRefund ?? true;
@@ -74,7 +77,10 @@ export function queueDueRefunds(store) {
     if (!mayRefund(await store.readContext())) return;
     for (const record of await store.database.getAllFromIndex("payments", "refundDue")) {
       const amount = await getRefundableAmount(store, record);
-      if (amount > 0 && !record.deviceName) await addRefund(store, record.paymentId, amount);
+      if (amount > 0 && !record.deviceName) {
+        const idPrefix = record.paymentId.slice(0, DECLINE_PREFIX_DIGIT_COUNT);
+        await addRefund(store, record.paymentId, amount, idPrefix);
+      }
     }
   });
 }
@@ -85,6 +91,15 @@ export function queueDueRefunds(store) {
  */
 export function isLostRefund(refund) {
   return refund.paidAtMillis !== undefined;
+}
+
+/**
+ * No phone uploads a declined payment that the statement lacks, so its lost refund would stay open.
+ * @param {RefundRecord} refund
+ * @param {PaymentRecord | undefined} record
+ */
+export function awaitsDeclinedPayment(refund, record) {
+  return isLostRefund(refund) && record?.state === "declined";
 }
 
 /**
@@ -112,9 +127,8 @@ export async function sendQueuedRefunds(store, isSelected = () => true) {
 async function decideRefund(store, refund) {
   const record = await store.database.get("payments", refund.paymentId);
   if (isLostRefund(refund)) {
-    // No phone uploads a declined payment that the statement lacks, so its refund would stay open.
     const { isLockedOut } = await store.requireSetting("account");
-    if (record?.state === "declined" && !isLockedOut) return undefined;
+    if (awaitsDeclinedPayment(refund, record) && !isLockedOut) return undefined;
     const source = record?.payment ?? refund.source;
     return source && sendRefund(store, source, refund, true);
   }
@@ -140,8 +154,8 @@ export async function dismissRefusedRefunds(store, paymentId) {
  * @param {string} paymentId
  * @param {number} amount
  */
-async function addRefund(store, paymentId, amount) {
-  const refundId = encodeHex(generateBytes(16));
+async function addRefund(store, paymentId, amount, idPrefix = "") {
+  const refundId = idPrefix + encodeHex(generateBytes(16)).slice(idPrefix.length);
   await store.commitChanges({}, (transaction) => [
     transaction
       .objectStore("refunds")

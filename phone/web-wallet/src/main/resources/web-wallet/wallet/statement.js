@@ -188,23 +188,29 @@ async function applyPage(
 }
 
 /**
- * Returns whether `entries` have a serial of an own allowance that this database has not used. The
- * status shows only sums, in which a declined payment can hide a forgotten one.
+ * Returns whether `entries` have an unknown payment of this phone's key, with a serial that a
+ * spendable allowance has not reached. The status shows only sums, in which a declined payment can
+ * hide a forgotten one.
  * @param {Store} store
  * @param {StatementEntry[]} entries
- * @param {Record<string, number>} [releasedSerials]
+ * @param {Record<string, number>} releasedSerials
  */
-async function hasUnusedSerial(store, entries, releasedSerials) {
-  const unusedSerials = { ...releasedSerials };
-  for (const record of await store.database.getAll("allowances")) {
-    const { allowanceId, firstSerial } = record.allowance;
-    if (record.isSpendable) unusedSerials[allowanceId] = firstSerial + record.usedSerialCount;
+async function hasUnusedSerial(store, entries, releasedSerials = {}) {
+  const { account, publicKey } = await store.readContext();
+  const firstUnusedSerial = Math.min(
+    ...Object.values(releasedSerials),
+    ...(await store.database.getAll("allowances"))
+      .filter(({ isSpendable }) => isSpendable)
+      .map(({ allowance, usedSerialCount }) => allowance.firstSerial + usedSerialCount),
+  );
+  for (const { signed_payment, reference } of entries) {
+    if (!signed_payment) continue;
+    const { payer, payerKey, serial } = decodeValue(PAYMENT, decodeHex(signed_payment));
+    if (payer !== account.walletId || payerKey !== publicKey || serial < firstUnusedSerial)
+      continue;
+    if ((await store.database.count("payments", reference)) === 0) return true;
   }
-  return entries
-    .flatMap(({ signed_payment }) =>
-      signed_payment ? [decodeValue(PAYMENT, decodeHex(signed_payment))] : [],
-    )
-    .some(({ allowanceId, serial }) => serial >= (unusedSerials[allowanceId] ?? Infinity));
+  return false;
 }
 
 /**

@@ -7,6 +7,8 @@ import org.offpay.protocol.crypto.Sha256;
 import org.offpay.protocol.encoding.ByteReader;
 import org.offpay.protocol.encoding.ByteWriter;
 import org.offpay.protocol.encoding.MalformedMessageException;
+import org.offpay.protocol.keys.BankKeys;
+import org.offpay.protocol.keys.RestoreEpoch;
 
 /**
  * The allowances that the bank advises payees to decline; their payments still settle. An entry is
@@ -68,6 +70,23 @@ public final class DenyList implements BankSigned {
     return other == null
         ? checksum != EMPTY_CHECKSUM
         : issuedAtMillis > other.issuedAtMillis && checksum != other.checksum;
+  }
+
+  /**
+   * As {@link #supersedesList(DenyList)}, but each list after a restore is newer than all before.
+   */
+  public boolean supersedesList(@Nullable DenyList other, BankKeys keys) {
+    return !precedesRestore(keys)
+        && (supersedesList(other) || (other != null && other.precedesRestore(keys)));
+  }
+
+  /**
+   * Returns whether a cluster signed this list that a restore in {@code keys} has replaced. The
+   * restored one resumes at the backup's time, so its lists can have earlier dates.
+   */
+  public boolean precedesRestore(BankKeys keys) {
+    return RestoreEpoch.listEpochs(keys).stream()
+        .anyMatch(epoch -> signingKeyId < epoch.firstSigningKeyId());
   }
 
   /** Returns the bank's time at which the entries were read. */

@@ -100,7 +100,7 @@ final class DenyListExchange {
     }
     DenyList list = stored.list();
     return new Status(
-        list.getIssuedAtMillis(),
+        list.precedesRestore(state.getKeys()) ? 0 : list.getIssuedAtMillis(),
         list.getChecksum(),
         state.computeAgeMillis(stored.storedAtMillis())
             >= list.getEntryCount() * MIN_AGE_MILLIS_PER_ENTRY);

@@ -165,7 +165,7 @@ final class RelayState {
 
   /** Stores {@code list} if it supersedes the stored one and the bank signed it. */
   void addDenyList(DenyList list) {
-    if (list.supersedesList(findDenyList().map(RelayRecord.StoredDenyList::list).orElse(null))
+    if (list.supersedesList(findDenyList().map(RelayRecord.StoredDenyList::list).orElse(null), keys)
         && keys.verifySignature(options.crypto(), list)) {
       commitRecord(new RelayRecord.StoredDenyList(list, getTimeMillis()));
     }

@@ -17,7 +17,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.protocol.AllowanceId;
 import org.offpay.protocol.BankSigner;
 import org.offpay.protocol.DenyList;
+import org.offpay.protocol.keys.KeyCertificate;
 import org.offpay.protocol.keys.KeyPurpose;
+import org.offpay.protocol.keys.RestoreEpoch;
 import org.offpay.relay.link.Reassembler;
 import org.offpay.relay.routing.Routing;
 import org.offpay.relay.store.FileRelayStore;
@@ -38,6 +40,26 @@ class DenyListExchangeTest {
     runContact(senderInitiates ? sender : receiver, senderInitiates ? receiver : sender);
 
     assertThat(receiver.findDenyList()).contains(signList(2, 0)).isEqualTo(sender.findDenyList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void contact_listOfARestoredBankWithAnEarlierDate_replacesTheOldClusters(boolean senderInitiates)
+      throws IOException {
+    receiver.addDenyList(signList(9, 2));
+    BankSigner restored = fixture.createSigner(101);
+    List<KeyCertificate> certificates =
+        List.of(
+            fixture.certifySigner(restored), new RestoreEpoch(101, 1).signStatement(fixture.root));
+    List.of(sender, receiver).forEach(relay -> relay.addKeys(certificates, List.of()));
+    DenyList expected = restored.signDenyList(2, List.of(new AllowanceId(7, 7)));
+    sender.addDenyList(expected);
+    fixture.advanceClock(Duration.ofMinutes(1));
+
+    runContact(senderInitiates ? sender : receiver, senderInitiates ? receiver : sender);
+    receiver.addDenyList(signList(9, 2));
+
+    assertThat(receiver.findDenyList()).contains(expected).isEqualTo(sender.findDenyList());
   }
 
   @Test

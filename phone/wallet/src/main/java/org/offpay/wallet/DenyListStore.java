@@ -44,11 +44,13 @@ record DenyListStore(Device device, StoreTransaction rows) {
   }
 
   void addList(DenyList list) {
+    BankKeys keys = Schema.BANK_KEYS.get(rows);
     if (list.getIssuedAtMillis() <= getConfirmedMillis()
-        || !Schema.BANK_KEYS.get(rows).verifySignature(device.crypto(), list)) {
+        || list.precedesRestore(keys)
+        || !keys.verifySignature(device.crypto(), list)) {
       return;
     }
-    if (list.supersedesList(findList().orElse(null))) {
+    if (list.supersedesList(findList().orElse(null), keys)) {
       Schema.DENY_LIST.put(rows, list);
     }
     confirmList(
@@ -88,7 +90,11 @@ record DenyListStore(Device device, StoreTransaction rows) {
   }
 
   private long getConfirmedMillis() {
-    long issuedAtMillis = findList().map(DenyList::getIssuedAtMillis).orElse(Long.MIN_VALUE);
+    long issuedAtMillis =
+        findList()
+            .filter(list -> !list.precedesRestore(Schema.BANK_KEYS.get(rows)))
+            .map(DenyList::getIssuedAtMillis)
+            .orElse(Long.MIN_VALUE);
     return Schema.DENY_LIST_CONFIRMATION
         .find(rows)
         .filter(found -> found.checksum() == getChecksum())

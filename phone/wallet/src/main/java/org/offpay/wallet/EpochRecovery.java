@@ -19,6 +19,7 @@ import org.offpay.api.wallet.RefundResult;
 import org.offpay.client.ApiClient;
 import org.offpay.client.PublicCalls;
 import org.offpay.client.WalletClient;
+import org.offpay.wallet.store.StoreTransaction;
 
 /** The calls with which a synchronization repeats what a restore lost. Each is idempotent. */
 record EpochRecovery(Device device, ApiClient gateways, WalletClient client) {
@@ -53,12 +54,17 @@ record EpochRecovery(Device device, ApiClient gateways, WalletClient client) {
    */
   List<Problem> repeatRefunds() throws IOException {
     return repeatRefunds(
-        request ->
-            !device
-                .store()
-                .runTransaction(rows -> Schema.PAYMENTS.find(rows, request.paymentId()))
-                .filter(record -> record.state() == PaymentState.DECLINED)
-                .isPresent());
+        request -> !device.store().runTransaction(rows -> awaitsDeclinedPayment(rows, request)));
+  }
+
+  private static boolean awaitsDeclinedPayment(StoreTransaction rows, RefundRequest request) {
+    return Schema.PAYMENTS
+        .find(rows, request.paymentId())
+        .map(record -> record.state() == PaymentState.DECLINED)
+        .orElseGet(
+            () ->
+                DeclineRefunds.matchesRequest(request)
+                    && !Schema.SETTLEMENT_TIMES.find(rows, request.paymentId()).isPresent());
   }
 
   private List<Problem> repeatRefunds(Predicate<RefundRequest> isSelected) throws IOException {

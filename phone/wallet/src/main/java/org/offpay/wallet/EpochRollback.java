@@ -105,6 +105,8 @@ record EpochRollback(StoreTransaction rows) {
   private void applyEpoch(RestoreEpoch epoch) {
     // The bank refuses a cursor that has passed a lost entry.
     Schema.STATEMENT_CURSOR.delete(rows);
+    // The restored bank's lists can have earlier dates.
+    Schema.DENY_LIST_CONFIRMATION.delete(rows);
     ClaimStore claims = new ClaimStore(rows);
     claims.listClaims().stream()
         .filter(claim -> claim.state() == State.FILED)

@@ -455,8 +455,7 @@ public final class OnlineWallet {
     List<Problem> refusals = new ArrayList<>();
     for (PaymentRecord record :
         device.store().runTransaction(rows -> new PaymentHistory(rows).listDueRefunds())) {
-      BankWrite.Refund refund =
-          planRefund(RefundRequest.of(record.getPayment(), record.getRefundDue()));
+      BankWrite.Refund refund = planRefund(DeclineRefunds.createRequest(record, device.random()));
       try {
         sendRefund(refund);
         onRefunded.accept(readAgain(record));

@@ -2,6 +2,9 @@ package org.offpay.wallet;
 
 import java.util.OptionalLong;
 import java.util.function.Function;
+import java.util.stream.Stream;
+import org.offpay.protocol.WalletId;
+import org.offpay.protocol.WalletKey;
 import org.offpay.wallet.store.StoreTransaction;
 
 /**
@@ -34,6 +37,22 @@ record RestoreGuard(Device device) {
   /** A counter that is ahead proves that the store has forgotten payments. */
   void stopSpendingIfRestored(StoreTransaction rows) {
     stopSpendingIfBehind(rows, device.signingCounter().readCount().orElse(0));
+  }
+
+  /**
+   * Returns whether a spendable allowance of {@code payerKey} has not reached {@code serial}. A
+   * wallet's serials ascend, so an unknown payment with that serial is from a copy that may have
+   * spent this allowance too.
+   */
+  static boolean precedesSerial(
+      StoreTransaction rows, WalletId payer, WalletKey payerKey, long serial) {
+    return Stream.concat(Schema.ALLOWANCES.scanAll(rows), Schema.RELEASED_ALLOWANCES.scanAll(rows))
+        .anyMatch(
+            held ->
+                held.spendable()
+                    && held.getTerms().wallet().equals(payer)
+                    && held.getTerms().payerKey().equals(payerKey)
+                    && held.getNextSerial() <= serial);
   }
 
   /** Takes proof that this store has forgotten payments, which may be under any allowance. */

@@ -3,7 +3,6 @@ package org.offpay.wallet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.offpay.api.ApiException;
 import org.offpay.api.ErrorCode;
 import org.offpay.api.history.EventType;
@@ -71,13 +70,7 @@ record StatementReconciler(Device device, StoreTransaction rows) {
 
   /** The status shows only sums, in which a declined payment can hide a forgotten one. */
   private void stopSpendingIfSerialIsUnused(Payment payment) {
-    if (Stream.of(Schema.ALLOWANCES, Schema.RELEASED_ALLOWANCES)
-        .anyMatch(
-            table ->
-                table
-                    .find(rows, payment.allowanceId())
-                    .filter(held -> held.spendable() && payment.serial() >= held.getNextSerial())
-                    .isPresent())) {
+    if (RestoreGuard.precedesSerial(rows, payment.payer(), payment.payerKey(), payment.serial())) {
       RestoreGuard.stopSpending(rows);
     }
   }
@@ -131,6 +124,9 @@ record StatementReconciler(Device device, StoreTransaction rows) {
       Schema.SETTLEMENT_TIMES.put(rows, paymentId, entry.timeMillis());
     } else if (entry.balanceChange() > 0) {
       Schema.OTHER_DEVICE_SALE_MILLIS.put(rows, entry.timeMillis());
+      if (Schema.LOST_REFUNDS.scanAll(rows).anyMatch(lost -> lost.paymentId().equals(paymentId))) {
+        Schema.SETTLEMENT_TIMES.put(rows, paymentId, entry.timeMillis());
+      }
     }
   }
 

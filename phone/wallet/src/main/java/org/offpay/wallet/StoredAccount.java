@@ -10,11 +10,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.offpay.api.Currency;
 import org.offpay.api.policy.AllowanceLimits;
 import org.offpay.api.wallet.AllowancePage.AllowanceUsage;
 import org.offpay.api.wallet.BankInfo;
 import org.offpay.api.wallet.PayeeIdentity;
+import org.offpay.protocol.Allowance;
 import org.offpay.protocol.AllowanceId;
 import org.offpay.protocol.BankId;
 import org.offpay.protocol.BankSigned;
@@ -235,13 +237,22 @@ record StoredAccount(Device device, StoreTransaction rows) {
       AllowanceRecord record, SignedAllowance resigned, long spentAmount, int decidedCount) {
     AllowanceRecord updated = record.withBankUsage(resigned, spentAmount, decidedCount);
     putAllowance(updated);
-    if (record.spendable() && !updated.spendable()) {
+    if (record.spendable() ? !updated.spendable() : isUsedByCopy(record, decidedCount)) {
       RestoreGuard.stopSpending(rows);
     }
     if (!updated.spendable() && decidedCount > 0) {
       // The statement has the forgotten payments, but its version does not follow the wallet's own.
       Schema.STATEMENT_VERSION.delete(rows);
     }
+  }
+
+  /** Returns whether this key has paid under a later allowance than one that this store spends. */
+  private boolean isUsedByCopy(AllowanceRecord unspendable, int decidedCount) {
+    Allowance terms = unspendable.getTerms();
+    return decidedCount > unspendable.usedSerialCount()
+        && RestoreGuard.precedesSerial(rows, terms.wallet(), terms.payerKey(), terms.firstSerial())
+        // A restore of the bank can list an allowance again that the store has deleted.
+        && decidedCount > scanPayments(terms.id()).count();
   }
 
   /** No more of its payments can settle, so the statement is due once. */
@@ -258,12 +269,13 @@ record StoredAccount(Device device, StoreTransaction rows) {
 
   /** In the bank's sums, such a payment can hide a forgotten one. */
   private boolean hasUnsettledPayment(AllowanceId id) {
+    return scanPayments(id).anyMatch(record -> record.state() != PaymentState.SETTLED);
+  }
+
+  private Stream<PaymentRecord> scanPayments(AllowanceId id) {
     return Schema.PAYMENTS
         .scanAll(rows)
-        .anyMatch(
-            record ->
-                record.state() != PaymentState.SETTLED
-                    && record.getPayment().allowanceId().equals(id));
+        .filter(record -> record.getPayment().allowanceId().equals(id));
   }
 
   private void putAllowance(AllowanceRecord record) {

@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.protocol.AllowanceId;
 import org.offpay.protocol.BankSigner;
 import org.offpay.protocol.DenyList;
@@ -97,6 +98,26 @@ class DenyListStoreTest extends TwoPhoneFixture {
     payee.online.synchronize();
 
     assertThat(payAndGetStatus()).isEqualTo(AcceptanceStatus.ACCEPTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void synchronize_restoredBankWithAnEarlierDate_replacesTheOldClustersList(boolean wasDenied)
+      throws IOException {
+    bank.createBackup();
+    bank.advanceTime(60_000);
+    bank.deniedIds = wasDenied ? List.of(allowance.id()) : List.of();
+    DenyList oldList = bank.signDenyList();
+    payee.online.synchronize();
+    bank.restoreBackup();
+    bank.denyListAgeMillis = 60_000;
+    bank.deniedIds = wasDenied ? List.of() : List.of(allowance.id());
+
+    payee.online.synchronize();
+    payee.wallet.addDenyList(oldList);
+
+    assertThat(payAndGetStatus())
+        .isEqualTo(wasDenied ? AcceptanceStatus.ACCEPTED : AcceptanceStatus.ALLOWANCE_DENIED);
   }
 
   private AcceptanceStatus payAndGetStatus() {

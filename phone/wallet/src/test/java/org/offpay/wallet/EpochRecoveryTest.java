@@ -77,6 +77,33 @@ class EpochRecoveryTest {
   }
 
   @Test
+  void synchronize_restoreLosesAnotherDevicesDeclineAndRefund_repeatsItOnlyAfterASettlement()
+      throws IOException {
+    TestPhone payer = new TestPhone(bank, "ann");
+    TestPhone till = new TestPhone(bank, "shop");
+    payer.loadAmount(1_000);
+    bank.createBackup();
+    till.wallet.setPayerLimit(1);
+    till.wallet.acceptPayment(payer.wallet.payRequest(till.wallet.requestPayment(100)));
+    byte[] packet = payer.getLatestPayment().packet();
+    bank.decidePacket(packet);
+    till.online.synchronize();
+    TestPhone owner =
+        new TestPhone(bank, "shop", new MemoryWalletStore(), TestPhone.deriveKey("owner"));
+    owner.online.synchronize();
+    bank.restoreBackup();
+    bank.takeHttpCalls();
+
+    owner.online.synchronize();
+    assertThat(bank.takeHttpCalls()).doesNotContain("POST refunds");
+
+    bank.decidePacket(packet);
+    owner.online.synchronize();
+    assertThat(bank.takeHttpCalls()).contains("POST refunds");
+    assertThat(bank.getBalanceChange(owner.wallet.getId())).isZero();
+  }
+
+  @Test
   void refundPayment_openThenCompletedBySynchronization_isNotPaidAgain() throws IOException {
     TestPhone payer = TestPhone.createWithCounter(bank, "ann", new MemoryWalletStore());
     TestPhone seller = TestPhone.createWithCounter(bank, "shop", new MemoryWalletStore());

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.offpay.api.wallet.AllowanceRequest;
 import org.offpay.protocol.Verdict;
 import org.offpay.protocol.peer.AcceptanceStatus;
 import org.offpay.wallet.store.MemoryWalletStore;
@@ -120,6 +121,32 @@ class RestoredStoreTest {
     assertThat(payer.wallet.getSummary().computeSpendableAmount()).isEqualTo(50);
     bank.sync.isStatementUnavailable = false;
     assertThat(payer.loadAmount(90).ceiling()).isEqualTo(140);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"synchronize", "unload"})
+  void onlineCall_forgottenLoadHasPaid_stopsSpendingTheEarlierAllowance(String call)
+      throws IOException {
+    payer.loadAmount(100);
+    TestPhone restored = copyPayer();
+    // An explicit lifetime prevents the merge.
+    payer.online.loadAllowance(new AllowanceRequest(500, null, 3_600_000L, null, null));
+    payer.payAmount(payee, 200);
+    payee.online.synchronize();
+
+    if (call.equals("unload")) {
+      assertThat(restored.online.unloadAllowances()).isEmpty();
+    } else {
+      bank.advanceTime(Duration.ofHours(172).toMillis());
+      restored.online.synchronize();
+    }
+
+    assertThat(restored.wallet.getSummary().allowances())
+        .isNotEmpty()
+        .noneMatch(AllowanceRecord::spendable);
+    restored.loadAmount(70);
+    restored.online.synchronize();
+    assertThat(restored.wallet.getSummary().computeSpendableAmount()).isEqualTo(70);
   }
 
   private void loadAndPayDeclined() throws IOException {

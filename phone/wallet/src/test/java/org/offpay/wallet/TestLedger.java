@@ -17,6 +17,7 @@ import org.offpay.api.claim.ClaimRequest;
 import org.offpay.api.history.Cursor;
 import org.offpay.api.history.EventType;
 import org.offpay.api.history.LedgerEvent;
+import org.offpay.api.history.RefundDetails;
 import org.offpay.api.history.StatementEntry;
 import org.offpay.api.history.StatementPage;
 import org.offpay.api.wallet.RefundRequest;
@@ -176,7 +177,14 @@ final class TestLedger {
       throw new ApiException(ErrorCode.LIMIT_EXCEEDED, "total " + total);
     }
     requireFunds(payee, request.amount());
-    addEvent(EventType.REFUND, payee, request.amount(), payment.payer(), id, null);
+    RefundDetails details =
+        new RefundDetails(
+            request.refundId(),
+            payment.requestId().getDeviceId(),
+            payment.serial(),
+            payment.requestId(),
+            payment.createdAtMillis());
+    addEvent(EventType.REFUND, payee, request.amount(), payment.payer(), id, null, details);
     return new RefundResult(id, request.amount(), total, clock.getAsLong());
   }
 
@@ -208,6 +216,17 @@ final class TestLedger {
       WalletId recipient,
       Object reference,
       SignedPayment payment) {
+    addEvent(type, wallet, amount, recipient, reference, payment, null);
+  }
+
+  private void addEvent(
+      EventType type,
+      WalletId wallet,
+      long amount,
+      WalletId recipient,
+      Object reference,
+      SignedPayment payment,
+      RefundDetails refund) {
     int position = events.size();
     events.add(
         new LedgerEvent(
@@ -221,6 +240,6 @@ final class TestLedger {
             reference.toString(),
             payment,
             null,
-            null));
+            refund));
   }
 }

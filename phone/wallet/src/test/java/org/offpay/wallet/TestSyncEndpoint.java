@@ -95,9 +95,12 @@ final class TestSyncEndpoint {
     WalletId wallet = claims.wallet();
     List<SyncStatus.Usage> usages = new ArrayList<>();
     SortedMap<Long, Integer> signingKeyIds = new TreeMap<>();
+    int releasedCount = 0;
     for (AllowanceUsage usage : bank.listAllowances(wallet).allowances()) {
       Allowance terms = usage.allowance().signedAllowance().allowance();
-      if (!usage.released()) {
+      if (usage.released()) {
+        releasedCount++;
+      } else {
         signingKeyIds.put(terms.firstSerial(), bank.signer.keyId());
         usages.add(
             new SyncStatus.Usage(
@@ -122,7 +125,7 @@ final class TestSyncEndpoint {
             WalletVersions.computeDigest(
                 bank.certifyPayee(wallet, claims.key()).certificate().encodeBody()),
             WalletVersions.digestAllowances(signingKeyIds),
-            transferTotal),
+            transferTotal + releasedCount),
         usages);
   }
 
