@@ -22,9 +22,11 @@ its tools take a `key_version` above 0 for an enrolment; there, only the command
 
 - `second_restore_undoes_api_lockout`: the commands' jumps exceeded the manual's 1,000 and 100 after a second restore. The new versions exceed them, and the range has no limit.
 - `unchanged_policy_skips_no_version`: `bank policy` sent nothing for the backup's own value, so a lost update undid it. It now does in a recovery period.
+- `recovery_policy_times_out`: skipping 100 versions took `bank policy` 101 commits, which timed out on slow disks. It takes one, except after a restore by release 0.6.0.
+  `RestoredBankTest.updatePolicy_byCommand_*` failed without that.
 
 **Test.** `RestoredPolicyTest`, and `RestoredBankTest`'s `replaceKey_ofTheVersionThatWasRead_*` and `updatePolicy_byCommandToTheCurrentValue_*`, failed with the
-fixes disabled. The first reproduction sent version 0 without reading it. One that reads it failed before and passes, as do the other two; the last needed a step that confirms the currency of its empty backup.
+fixes disabled. The first reproduction sent version 0 without reading it. One that reads it failed before and passes, as do the other three; the last two needed a step that confirms the currency of their empty backups.
 
 **Cost.** A wallet read in a restored cluster takes one more call to its shard. Versions become large, and an unchanged `key_version` falls back when
 the period ends. Until a wallet's first such replacement, its version does not show a concurrent enrolment or repetition.

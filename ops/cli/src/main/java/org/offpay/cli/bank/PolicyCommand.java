@@ -131,8 +131,12 @@ final class PolicyCommand extends BankApiCommand {
    * none overrides this one.
    */
   private static long selectVersion(BankSession bank, VersionedPolicy current) throws IOException {
+    // A later release's restore continues at its time in milliseconds, above every lost version.
+    boolean isRenumbered = current.version() > Integer.MAX_VALUE;
     return current.version()
-        + (RecoveryItems.isRecovering(bank) ? VersionedPolicy.MAX_LOST_VERSION_COUNT : 0);
+        + (!isRenumbered && RecoveryItems.isRecovering(bank)
+            ? VersionedPolicy.MAX_LOST_VERSION_COUNT
+            : 0);
   }
 
   private boolean hasAmountOptions() {

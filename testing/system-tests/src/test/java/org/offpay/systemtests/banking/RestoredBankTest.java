@@ -386,7 +386,9 @@ class RestoredBankTest {
 
     assertRefused(
         ErrorCode.VERSION_CONFLICT,
-        () -> cluster.callBank(BankCalls.updatePolicy(saved.version(), saved.policy())));
+        () ->
+            cluster.callBank(
+                BankCalls.updatePolicy(saved.version(), saved.policy().withRetentionMillis(7))));
   }
 
   @Test
@@ -408,9 +410,12 @@ class RestoredBankTest {
     VersionedPolicy saved = cluster.callBank(BankCalls.getPolicy());
     cluster.runOffpay("bank policy --max-escrow 1000000").requireSuccess();
 
-    assertRefused(
-        ErrorCode.VERSION_CONFLICT,
-        () -> cluster.callBank(BankCalls.updatePolicy(saved.version() + 1, saved.policy())));
+    for (long lostVersion : List.of(0L, 1L, 500L)) {
+      assertRefused(
+          ErrorCode.VERSION_CONFLICT,
+          () -> cluster.callBank(BankCalls.updatePolicy(lostVersion, saved.policy())));
+    }
+    assertThat(cluster.callBank(BankCalls.getPolicy()).version()).isEqualTo(saved.version() + 1);
   }
 
   @Test
