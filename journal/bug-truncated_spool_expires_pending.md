@@ -15,6 +15,5 @@ node](bug-silent_copy_node_expires_pending.md).
 **Test.** `SpoolTest.readContent_emptiedOrCutBetweenRecords_isDamaged` failed without the fix. The finder's script failed before and passes
 now.
 
-**Cost.** None. A file that is cut exactly between records, or deleted, while the gateway is stopped looks like an old disk image. Its
-payments still expire if the node with their copies is silent too (`old_gateway_disk_expires_pending`). Waiting at every restart would end
-that, but one dead node would then stop all expiry at any gateway's restart; that was not tried.
+**Cost.** None. A file that is cut exactly between records, or deleted, while the gateway is stopped looks like [an old disk
+image](bug-old_gateway_disk_expires_pending.md).

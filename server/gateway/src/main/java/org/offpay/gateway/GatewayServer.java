@@ -137,12 +137,7 @@ public final class GatewayServer implements AutoCloseable {
         addResource(RequestVerifier.start(batchVerifier, ledger.getShardClient()));
     PacketCrypto crypto = new BatchPacketCrypto(batchVerifier, requestVerifier);
     CopyReplayer copyReplayer =
-        addResource(
-            new CopyReplayer(
-                config.gatewayId(),
-                ledger.getShardClient(),
-                spool,
-                dataDirectory.resolve("spool").resolve("copies-checked")));
+        addResource(new CopyReplayer(config.gatewayId(), ledger.getShardClient(), spool));
     PacketPipeline pipeline =
         addResource(
             new PacketPipeline(

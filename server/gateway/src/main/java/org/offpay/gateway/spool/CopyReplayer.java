@@ -1,10 +1,6 @@
 package org.offpay.gateway.spool;
 
 import io.micrometer.core.instrument.Gauge;
-import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -18,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 import org.offpay.cluster.config.Topology;
 import org.offpay.gateway.budget.ByteBudget;
 import org.offpay.gateway.budget.WorkClass;
-import org.offpay.io.DurableFiles;
 import org.offpay.ledger.api.Cbor;
 import org.offpay.ledgerclient.PacketCopyCall;
 import org.offpay.ledgerclient.PacketCopyCall.CopyFile;
@@ -37,17 +32,14 @@ public final class CopyReplayer implements AutoCloseable {
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long TIMEOUT_MILLIS = 5_000;
 
-  // How long a check waits for a node that has listed copies, and for one that has not answered,
-  // after a restart with a used disk. That disk lacks packets only if it is an old image.
+  /** A check reports a node that has not answered for this long. */
   private static final long SILENT_NODE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
-  private static final long RESTART_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private static final int NO_NODE = -1;
 
   private final ShardClient client;
   private final Scheduler scheduler;
   private final Spool spool;
-  private final Path markerFile;
   private final Set<Integer> busyNodeIds = new HashSet<>();
 
   /** The partitions that each node has listed in all of its answers. */
@@ -55,38 +47,28 @@ public final class CopyReplayer implements AutoCloseable {
 
   private final Map<Integer, Long> answerNanosByNodeId = new HashMap<>();
 
-  /** Whether the nodes may hold copies of packets for which no gateway's spool holds expiry. */
-  private boolean isCheckingCopies = true;
-
   /**
-   * Whether packets may be lost, with a disk, a record or a removed gateway. The check then has no
-   * timeout, because a silent node may hold their only copies.
+   * Whether the nodes may hold copies of packets for which no gateway's spool holds expiry. That is
+   * so at every start, because a gateway cannot tell its disk from an earlier image. The check has
+   * no timeout, because a silent node may hold the only copies.
    */
-  private boolean areCopiesNeeded;
+  private boolean isCheckingCopies = true;
 
   private long knownDamageCount;
   private Topology knownTopology;
 
-  private long firstAnswerNanos;
   private long pollCount;
   private volatile int awaitedNodeId = NO_NODE;
   private volatile Function<List<CopiedPacket>, CompletableFuture<Boolean>> replayer =
       copies -> CompletableFuture.completedFuture(false);
   private volatile boolean isClosed;
 
-  /**
-   * {@code markerFile} exists while no check is due that needs the copies, and lists the gateways
-   * for which that holds.
-   */
-  public CopyReplayer(int gatewayId, ShardClient client, Spool spool, Path markerFile) {
+  public CopyReplayer(int gatewayId, ShardClient client, Spool spool) {
     this.client = client;
     this.spool = spool;
-    this.markerFile = markerFile;
     scheduler = client.getScheduler();
     Topology topology = client.getTopology();
     knownTopology = topology;
-    areCopiesNeeded = !isMarkerCurrent();
-    spool.damageListener = this::deleteMarkerFile;
     Gauge.builder("offpay.gateway.awaits.node", () -> awaitedNodeId == NO_NODE ? 0 : 1)
         .description("1 while the packet copies of a silent node hold expiry")
         .register(spool.registry);
@@ -140,31 +122,21 @@ public final class CopyReplayer implements AutoCloseable {
         || !listGatewayIds(topology).containsAll(listGatewayIds(previous))) {
       startCheck();
     }
-    if (!isCheckingCopies) {
-      scheduleMarkerWrite();
-    }
   }
 
   private void startCheck() {
     isCheckingCopies = true;
-    areCopiesNeeded = true;
     initialPartitionsByNodeId.clear();
   }
 
-  /** The copies that a node listed before it fell silent hold expiry only if they are needed. */
   private void checkSilentNodes(List<Integer> nodeIds) {
     long nowNanos = scheduler.getNowNanos();
     int silentNodeId = NO_NODE;
     for (int nodeId : nodeIds) {
       Set<Integer> partitions = initialPartitionsByNodeId.get(nodeId);
       long lastHeardNanos = answerNanosByNodeId.computeIfAbsent(nodeId, unused -> nowNanos);
-      if (Set.of().equals(partitions) || nowNanos - lastHeardNanos < SILENT_NODE_TIMEOUT_NANOS) {
-        continue;
-      }
-      if (areCopiesNeeded) {
+      if (!Set.of().equals(partitions) && nowNanos - lastHeardNanos >= SILENT_NODE_TIMEOUT_NANOS) {
         silentNodeId = nodeId;
-      } else if (partitions != null) {
-        partitions.clear();
       }
     }
     if (silentNodeId != NO_NODE && silentNodeId != awaitedNodeId) {
@@ -175,11 +147,8 @@ public final class CopyReplayer implements AutoCloseable {
   }
 
   private boolean awaitsNode() {
-    return initialPartitionsByNodeId.isEmpty()
-        || (!client.getTopology().nodes().stream()
-                .allMatch(node -> initialPartitionsByNodeId.containsKey(node.id()))
-            && (areCopiesNeeded
-                || scheduler.getNowNanos() - firstAnswerNanos < RESTART_TIMEOUT_NANOS));
+    return !client.getTopology().nodes().stream()
+        .allMatch(node -> initialPartitionsByNodeId.containsKey(node.id()));
   }
 
   private void pollNodes() {
@@ -196,7 +165,6 @@ public final class CopyReplayer implements AutoCloseable {
           .forEach(nodeId -> pollNode(nodeId, null));
       if (!awaitsNode() && initialPartitionsByNodeId.values().stream().allMatch(Set::isEmpty)) {
         isCheckingCopies = false;
-        scheduleMarkerWrite();
       }
     }
     scheduler.scheduleTask(this::pollNodes, POLL_INTERVAL_NANOS);
@@ -238,9 +206,6 @@ public final class CopyReplayer implements AutoCloseable {
   /** Completes with the id of the result's file once all of its packets are decided, or null. */
   private CompletableFuture<@Nullable Long> handleResult(
       int nodeId, PacketCopyCall.Result result, ByteBudget.Lease lease) {
-    if (initialPartitionsByNodeId.isEmpty()) {
-      firstAnswerNanos = scheduler.getNowNanos();
-    }
     answerNanosByNodeId.put(nodeId, scheduler.getNowNanos());
     initialPartitionsByNodeId
         .computeIfAbsent(nodeId, unused -> new HashSet<>(result.partitions()))
@@ -263,10 +228,6 @@ public final class CopyReplayer implements AutoCloseable {
         .<@Nullable Long>thenApply(isFinished -> isFinished ? file.id() : null);
   }
 
-  private String formatGatewayIds() {
-    return listGatewayIds(knownTopology) + " " + knownTopology.findNextGatewayId();
-  }
-
   private static List<Integer> listGatewayIds(Topology topology) {
     return topology.gateways().stream().map(Topology.Gateway::id).toList();
   }
@@ -274,39 +235,5 @@ public final class CopyReplayer implements AutoCloseable {
   /** Includes those whose whole membership this gateway has missed. */
   private static int countRemovedGateways(Topology topology) {
     return topology.findNextGatewayId() - topology.gateways().size();
-  }
-
-  /** Another list of gateways means that one may have been removed while this one was down. */
-  private boolean isMarkerCurrent() {
-    try {
-      return Files.readString(markerFile).equals(formatGatewayIds());
-    } catch (IOException missingOrUnreadable) {
-      return false;
-    }
-  }
-
-  private void scheduleMarkerWrite() {
-    byte[] content = formatGatewayIds().getBytes(StandardCharsets.UTF_8);
-    long checkedDamageCount = knownDamageCount;
-    spool.scheduler.execute(
-        () -> {
-          try {
-            if (spool.damagedFileCount.get() == checkedDamageCount) {
-              DurableFiles.write(markerFile, content);
-            }
-          } catch (IOException e) {
-            logger.warn("Cannot create {}: {}", markerFile, e.toString());
-          }
-        });
-  }
-
-  /** Runs before the damaged file is deleted, so that a restart cannot forget the damage. */
-  private void deleteMarkerFile() {
-    try {
-      Files.deleteIfExists(markerFile);
-      DurableFiles.sync(markerFile.resolveSibling("."));
-    } catch (IOException e) {
-      logger.warn("Cannot delete {}: {}", markerFile, e.toString());
-    }
   }
 }

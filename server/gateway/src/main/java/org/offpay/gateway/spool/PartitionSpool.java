@@ -305,7 +305,6 @@ final class PartitionSpool {
     if (content.isDamaged() && !file.isDamageCounted) {
       file.isDamageCounted = true;
       spool.damagedFileCount.incrementAndGet();
-      spool.damageListener.run();
     }
     boolean isUnchanged =
         !remaining.isEmpty()

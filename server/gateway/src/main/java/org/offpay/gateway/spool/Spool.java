@@ -51,9 +51,6 @@ public final class Spool implements AutoCloseable {
   /** The replayed files that have lost records, whose second copies must then hold expiry. */
   final AtomicLong damagedFileCount = new AtomicLong();
 
-  /** Runs on the spool's thread whenever {@link #damagedFileCount} grows. */
-  volatile Runnable damageListener = () -> {};
-
   final Scheduler scheduler;
   final Counter errorCounter;
   volatile ByteBudget budget = new ByteBudget(0, () -> 0);

@@ -108,8 +108,7 @@ final class SimulatedGateway implements Cluster, NodeCaller, Scheduler {
     }
     spoolReader = new SpoolReader(spoolDirectory);
     SimulatedCpu cpu = new SimulatedCpu(this, packetsPerSecond);
-    CopyReplayer replayer =
-        new CopyReplayer(id, client, spool, spoolDirectory.resolve("copies-checked"));
+    CopyReplayer replayer = new CopyReplayer(id, client, spool);
     NodeCopies nodeCopies = new NodeCopies(id, client, replayer::holdsExpiry, new Random(id));
     RemoteCopies copies =
         new RemoteCopies() {

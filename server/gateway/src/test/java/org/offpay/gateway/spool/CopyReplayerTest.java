@@ -37,18 +37,13 @@ class CopyReplayerTest implements NodeCaller {
   private ShardClient client;
   private CopyReplayer replayer;
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
+  @Test
   void holdsExpiry_copiesAtStartOrAtRemovalOfGateway_holdsTheirShardUntilTheyAreGone(
-      boolean isDiskUsed, @TempDir Path directory) throws IOException {
-    Path markerFile = directory.resolve("marker");
-    if (isDiskUsed) {
-      Files.writeString(markerFile, "[0, 1] 2");
-    }
+      @TempDir Path directory) throws IOException {
     try (Spool spool = Spool.open(directory, 0, new SimpleMeterRegistry())) {
       spool.budget = ByteBudget.createForHeap();
       client = new ShardClient(this, spool.scheduler, createTopology(2));
-      replayer = new CopyReplayer(0, client, spool, markerFile);
+      replayer = new CopyReplayer(0, client, spool);
       replayer.startPolling(copies -> CompletableFuture.completedFuture(true));
       assertShard0IsHeldUntilCopiesAreGone();
 
@@ -61,20 +56,16 @@ class CopyReplayerTest implements NodeCaller {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void holdsExpiry_nodeWithCopiesFallsSilent_holdsBeyond30SecondsOnlyWithNewDisk(
-      boolean isDiskUsed, @TempDir Path directory) throws IOException {
-    if (isDiskUsed) {
-      Files.writeString(directory.resolve("marker"), "[0] 1");
-    }
+  @Test
+  void holdsExpiry_nodeWithCopiesFallsSilent_holdsBeyond30Seconds(@TempDir Path directory)
+      throws IOException {
     startInVirtualTime(directory);
     isNodeDown = true;
 
     virtualScheduler.runForSeconds(29);
     assertThat(replayer.holdsExpiry(0)).isTrue();
     virtualScheduler.runForSeconds(2);
-    assertThat(replayer.holdsExpiry(0)).isEqualTo(!isDiskUsed);
+    assertThat(replayer.holdsExpiry(0)).isTrue();
   }
 
   @Test
@@ -121,8 +112,8 @@ class CopyReplayerTest implements NodeCaller {
 
   @ParameterizedTest
   @ValueSource(strings = {"nothing", "damage", "gateway removal"})
-  void holdsExpiry_restartWithSilentNode_holdsOnlyIfPacketsWereLost(
-      String event, @TempDir Path directory) throws IOException {
+  void holdsExpiry_restartWithSilentNode_holdsUntilItAnswers(String event, @TempDir Path directory)
+      throws IOException {
     copiedPartitions = List.of();
     nodeCount = 2;
     Spool spool = startInVirtualTime(directory);
@@ -142,7 +133,10 @@ class CopyReplayerTest implements NodeCaller {
     startInVirtualTime(directory);
     virtualScheduler.runForSeconds(60);
 
-    assertThat(replayer.holdsExpiry(0)).isEqualTo(!event.equals("nothing"));
+    assertThat(replayer.holdsExpiry(0)).isTrue();
+    silentNodeId = -1;
+    virtualScheduler.runForSeconds(2);
+    assertThat(replayer.holdsExpiry(0)).isFalse();
   }
 
   @Test
@@ -195,7 +189,7 @@ class CopyReplayerTest implements NodeCaller {
     Spool spool = new Spool(directory, 0, registry, virtualScheduler, () -> {});
     spool.budget = ByteBudget.createForHeap();
     client = new ShardClient(this, virtualScheduler, createTopology(1));
-    replayer = new CopyReplayer(0, client, spool, directory.resolve("marker"));
+    replayer = new CopyReplayer(0, client, spool);
     replayer.startPolling(copies -> CompletableFuture.completedFuture(true));
     virtualScheduler.runForSeconds(1);
     return spool;
