@@ -77,3 +77,14 @@ An independent model took each fix out by a temporary edit. Only `UploadHandlerT
 ## Tests
 
 `HistoryCheckerTest` and `test_checks.py` give each rule a history that just violates it, and each excuse one that only it covers.
+
+## Two demands that no gateway can meet
+
+A model found both by tracing every attempt of an overload run.
+
+| The benchmark demanded | Why that is impossible | Now |
+|---|---|---|
+| A decision within 30 s on packets that it had never sent. An exchange of datagrams that ran out of time counted as delivered if the datagrams sent so far were answered. | No gateway had them | The exchange counts only if every packet was answered. Otherwise each datagram without a refusal counts, which before was not timed at all. |
+| No expiry of a payment whose only timely attempt went to a gateway that was killed within 3 s, if its client waited | `gateway_loss`, as for a hang-up | Every accepted attempt counts, where only the first did. The payment may expire only if each timely one may be lost, and that is counted. |
+
+`HistoryCheckerTest.checkHistory_timelyAttemptOfExpiredPayment_*` covers the second, and the timing of a single datagram. The first has no test, because it takes 30 s.

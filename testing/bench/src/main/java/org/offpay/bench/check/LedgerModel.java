@@ -94,10 +94,9 @@ public final class LedgerModel {
     return deadlineMicros[payments.getAllowance(payment)];
   }
 
+  /** An attempt that a gateway may have lost is no delivery, whether or not its client waited. */
   boolean isDeliveredBeforeDeadline(int payment) {
-    return Math.min(
-            results.getFirstRetentionMicros(payment),
-            results.getFirstAwaitedDeliveryMicros(payment))
+    return results.getFirstRetentionMicros(payment)
         < getUploadDeadlineMicros(payment) - DEADLINE_TOLERANCE_MICROS;
   }
 

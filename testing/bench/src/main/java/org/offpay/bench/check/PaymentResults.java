@@ -128,23 +128,25 @@ public final class PaymentResults {
   private void addUpload(UploadLog log, int request, int upload) {
     int payment = log.getSchedule().getPayment(upload);
     keepMinimum(firstSendMicros, payment, log.getStartMicros(request));
-    long acceptanceMicros = log.getAcceptanceMicros(request);
-    if (acceptanceMicros != NEVER
-        && history.plan().payments().getKind(payment).isIntact()
-        && isBeforeDeadline(payment, acceptanceMicros)) {
-      long deadlineMicros =
-          conditions.computeGatewayDeadline(
-              acceptanceMicros,
-              log.getAcceptingGateway(request),
-              shard -> isShardInvolved(payment, shard));
-      keepMinimum(firstAcceptanceMicros, payment, acceptanceMicros);
-      keepMinimum(
-          firstRetentionMicros, payment, deadlineMicros == NEVER ? NEVER : acceptanceMicros);
-      keepMinimum(decisionDeadlineMicros, payment, deadlineMicros);
+    for (UploadLog.Acceptance acceptance : log.listAcceptances(request, upload)) {
+      addAcceptance(payment, acceptance.gateway(), acceptance.micros());
     }
     if (log.isAnswered(upload)) {
       keepMinimum(firstAwaitedDeliveryMicros, payment, log.getDeliveryMicros(request));
       keepMinimum(firstVerdictMicros, payment, log.getEndMicros(upload));
+    }
+  }
+
+  private void addAcceptance(int payment, int gateway, long acceptanceMicros) {
+    if (history.plan().payments().getKind(payment).isIntact()
+        && isBeforeDeadline(payment, acceptanceMicros)) {
+      long deadlineMicros =
+          conditions.computeGatewayDeadline(
+              acceptanceMicros, gateway, shard -> isShardInvolved(payment, shard));
+      keepMinimum(firstAcceptanceMicros, payment, acceptanceMicros);
+      keepMinimum(
+          firstRetentionMicros, payment, deadlineMicros == NEVER ? NEVER : acceptanceMicros);
+      keepMinimum(decisionDeadlineMicros, payment, deadlineMicros);
     }
   }
 

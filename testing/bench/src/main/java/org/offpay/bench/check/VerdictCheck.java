@@ -155,8 +155,14 @@ final class VerdictCheck {
   }
 
   private boolean canExpire(int payment) {
-    return !model.isDeliveredBeforeDeadline(payment)
-        && isPastDeadline(payment, results.getFirstVerdictMicros(payment));
+    if (model.isDeliveredBeforeDeadline(payment)
+        || !isPastDeadline(payment, results.getFirstVerdictMicros(payment))) {
+      return false;
+    }
+    if (!isPastDeadline(payment, results.getFirstAcceptanceMicros(payment))) {
+      violations.countExemption(Exemption.GATEWAY_LOSS);
+    }
+    return true;
   }
 
   private boolean canRetire(int payment, long verdictMicros) {

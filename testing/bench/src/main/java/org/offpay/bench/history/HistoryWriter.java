@@ -206,10 +206,10 @@ public final class HistoryWriter {
   private void addUploads(List<Record> lines, UploadLog log, int request) {
     UploadSchedule schedule = log.getSchedule();
     int endUpload = schedule.getEndUpload(request);
-    boolean isAccepted = log.getAcceptanceMicros(request) != HistoryClock.NEVER;
     for (int upload = schedule.getFirstUpload(request); upload < endUpload; upload++) {
       int payment = schedule.getPayment(upload);
       int original = plan.payments().getOriginal(payment);
+      List<UploadLog.Acceptance> acceptances = log.listAcceptances(request, upload);
       byte[] verdict = log.findVerdict(upload);
       Verdict decoded = verdict == null ? null : Verdict.decode(verdict);
       lines.add(
@@ -222,8 +222,8 @@ public final class HistoryWriter {
               log.getEndMicros(upload) - originMicros,
               decoded == null ? null : decoded.outcome(),
               verdict == null ? null : HexFormat.of().formatHex(Sha256.computeDigest(verdict)),
-              isAccepted ? log.getAcceptanceMicros(request) - originMicros : null,
-              isAccepted ? log.getAcceptingGateway(request) : null,
+              acceptances.isEmpty() ? null : acceptances.get(0).micros() - originMicros,
+              acceptances.isEmpty() ? null : acceptances.get(0).gateway(),
               decoded == null || !decoded.isReceipt()
                   ? null
                   : decoded.decidedAtMillis() * HistoryClock.MICROS_PER_MILLI - bankOriginMicros));

@@ -2,8 +2,10 @@ package org.offpay.bench.history;
 
 import static org.offpay.bench.history.HistoryClock.NEVER;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -25,12 +27,17 @@ public final class UploadLog {
   /** The start of the first attempt or datagram of {@code request} to {@code gateway}. */
   public record Send(int request, int gateway, long micros) {}
 
+  /** An attempt that was sent whole and not refused. */
+  public record Acceptance(int gateway, long micros) {}
+
   private final UploadSchedule schedule;
   private final VerdictStore firstVerdicts;
   private final long[] startMicros;
   private final long[] deliveryMicros;
   private final long[] acceptanceMicros;
   private final short[] acceptingGateways;
+  private final Map<Integer, List<Acceptance>> laterAcceptances = new ConcurrentHashMap<>();
+  private final Map<Integer, List<Acceptance>> acceptancesByUpload = new ConcurrentHashMap<>();
   private final long[] endMicros;
   private final short[] gateways;
   private final boolean[] isAnswered;
@@ -69,10 +76,25 @@ public final class UploadLog {
 
   /** Records an attempt whose packets {@code gateway} must settle even if no client returns. */
   public void recordAcceptance(int request, int gateway, long micros) {
+    if (acceptanceMicros[request] != NEVER && micros != acceptanceMicros[request]) {
+      laterAcceptances
+          .computeIfAbsent(request, unused -> new ArrayList<>())
+          .add(
+              micros < acceptanceMicros[request]
+                  ? new Acceptance(acceptingGateways[request], acceptanceMicros[request])
+                  : new Acceptance(gateway, micros));
+    }
     if (micros < acceptanceMicros[request]) {
       acceptanceMicros[request] = micros;
       acceptingGateways[request] = (short) gateway;
     }
+  }
+
+  /**
+   * The same for one upload, whose datagram was accepted although others of its request were not.
+   */
+  public void recordUploadAcceptance(int upload, Acceptance acceptance) {
+    acceptancesByUpload.computeIfAbsent(upload, unused -> new ArrayList<>()).add(acceptance);
   }
 
   /** Records the attempt from which a client that waits must get all verdicts in time. */
@@ -107,12 +129,16 @@ public final class UploadLog {
     return deliveryMicros[request];
   }
 
-  public long getAcceptanceMicros(int request) {
-    return acceptanceMicros[request];
-  }
-
-  public int getAcceptingGateway(int request) {
-    return acceptingGateways[request];
+  /** Returns them in the order of their times. A later one counts if a fault has lost the first. */
+  public List<Acceptance> listAcceptances(int request, int upload) {
+    List<Acceptance> acceptances =
+        new ArrayList<>(laterAcceptances.getOrDefault(request, List.of()));
+    acceptances.addAll(acceptancesByUpload.getOrDefault(upload, List.of()));
+    if (acceptanceMicros[request] != NEVER) {
+      acceptances.add(new Acceptance(acceptingGateways[request], acceptanceMicros[request]));
+    }
+    acceptances.sort(Comparator.comparingLong(Acceptance::micros));
+    return acceptances;
   }
 
   public long getEndMicros(int upload) {

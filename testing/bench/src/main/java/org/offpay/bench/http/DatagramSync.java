@@ -35,6 +35,7 @@ final class DatagramSync {
   private final DatagramLink link;
   private final GatewayActivity activity;
   private final DatagramExchange exchange;
+  private final int packetCount;
   private final Listener listener;
   private final LoopTimer timer;
   private final int phone = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
@@ -44,6 +45,9 @@ final class DatagramSync {
 
   /** By the array of each datagram's packet indexes. */
   private final Set<int[]> answeredDatagrams = Collections.newSetFromMap(new IdentityHashMap<>());
+
+  /** An exchange that runs out of time leaves datagrams unsent. */
+  private int answeredPacketCount;
 
   private long lastSendMicros;
   private long deliveryMicros;
@@ -56,10 +60,12 @@ final class DatagramSync {
       DatagramLink link,
       GatewayActivity activity,
       DatagramExchange exchange,
+      int packetCount,
       Listener listener) {
     this.link = link;
     this.activity = activity;
     this.exchange = exchange;
+    this.packetCount = packetCount;
     this.listener = listener;
     timer = new LoopTimer(eventLoop);
   }
@@ -79,7 +85,9 @@ final class DatagramSync {
     }
     stop();
     boolean isDelivered =
-        retryAfterSeconds == 0 && answeredDatagrams.size() == sentDatagrams.size();
+        retryAfterSeconds == 0
+            && answeredDatagrams.size() == sentDatagrams.size()
+            && answeredPacketCount == packetCount;
     listener.handleEnd(
         createAttempt(exchange.getGatewayIndex(), isDelivered ? deliveryMicros : NEVER),
         retryAfterSeconds);
@@ -94,6 +102,7 @@ final class DatagramSync {
       activity.recordOversizedAnswer();
     }
     if (answeredDatagrams.add(answer.packetIndexes())) {
+      answeredPacketCount += answer.packetIndexes().length;
       deliveryMicros = lastSendMicros;
     }
     retryAfterSeconds = Math.max(retryAfterSeconds, answer.response().retryAfterSeconds());

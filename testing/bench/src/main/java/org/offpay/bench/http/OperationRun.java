@@ -112,7 +112,12 @@ final class OperationRun implements HedgedExchanges.Listener {
     DatagramExchange exchange = loop.link.createExchange(token, request, failover.getGateway());
     datagrams =
         new DatagramSync(
-            loop.eventLoop, loop.link, loop.activity, exchange, new DatagramListener(sync));
+            loop.eventLoop,
+            loop.link,
+            loop.activity,
+            exchange,
+            request.packets().size(),
+            new DatagramListener(sync));
     datagrams.advanceExchange();
   }
 

@@ -3,6 +3,8 @@ package org.offpay.bench.http;
 import static org.offpay.bench.history.HistoryClock.NEVER;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +26,9 @@ import org.offpay.protocol.upload.UploadResult;
 public final class UploadOperation implements SyncOperation {
   private static final int MAX_UNTIMED_REQUESTS_IN_FLIGHT = 32;
 
+  @SuppressWarnings("ArrayRecordComponent")
+  private record AcceptedDatagram(int[] uploads, UploadLog.Acceptance acceptance) {}
+
   private final CompletableFuture<Void> completion = new CompletableFuture<>();
   private final History history;
   private final UploadLog log;
@@ -31,6 +36,9 @@ public final class UploadOperation implements SyncOperation {
   private final int request;
   private final IntArrayList unansweredUploads;
   private final IntArrayList recordedGateways = new IntArrayList();
+
+  /** Those of the current exchange of datagrams. */
+  private final List<AcceptedDatagram> acceptedDatagrams = new ArrayList<>(0);
 
   UploadOperation(History history, UploadLog log, int request) {
     this.history = history;
@@ -122,12 +130,25 @@ public final class UploadOperation implements SyncOperation {
 
   @Override
   public int handleAnswer(DatagramExchange.Answer answer, Attempt attempt) {
+    if (answer.response().retryAfterSeconds() == 0) {
+      acceptedDatagrams.add(
+          new AcceptedDatagram(
+              Arrays.stream(answer.packetIndexes()).map(unansweredUploads::getInt).toArray(),
+              new UploadLog.Acceptance(attempt.gateway(), attempt.sentMicros())));
+    }
     return recordResults(
         offset -> answer.packetIndexes()[offset], answer.response().results(), attempt);
   }
 
   @Override
   public boolean finishDatagrams(Attempt attempt) {
+    if (!attempt.isSent()) {
+      for (AcceptedDatagram datagram : acceptedDatagrams) {
+        Arrays.stream(datagram.uploads())
+            .forEach(upload -> log.recordUploadAcceptance(upload, datagram.acceptance()));
+      }
+    }
+    acceptedDatagrams.clear();
     return finishAttempt(attempt, /* isRefused= */ false);
   }
 

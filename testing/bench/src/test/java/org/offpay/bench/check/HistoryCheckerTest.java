@@ -8,6 +8,7 @@ import static org.offpay.bench.TestWorkloads.createWorkload;
 
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -166,6 +167,49 @@ class HistoryCheckerTest {
       assertThat(violations.listMessages())
           .singleElement(STRING)
           .endsWith("was decided 50.0 s after delivery");
+    } else {
+      assertExempted(violations, exemption);
+    }
+  }
+
+  /** A payment that expires was also written to gateway 0 at second -10, which was then killed. */
+  @ParameterizedTest
+  @CsvSource({"lost, gateway_loss", "kept,", "repeated,", "repeated in one datagram,"})
+  void checkHistory_timelyAttemptOfExpiredPayment_failsCheck1UnlessEachWasLost(
+      String scenario, @Nullable String exemption) {
+    long sentMicros = START_MICROS - 10_000_000;
+    SimulatedRun run =
+        new SimulatedRun(createWorkload("'expiring_allowances': {'fraction': 0.2, 'at_s': 5}")) {
+          @Override
+          public SimulatedRun simulate() {
+            super.simulate();
+            int payment =
+                IntStream.range(0, payments.size())
+                    .filter(index -> payments.getKind(index) == PaymentKind.VALID)
+                    .filter(index -> history.verdicts().findFirstVerdict(index) != null)
+                    .filter(index -> answerUpload(index, 0).outcome() == Outcome.EXPIRED)
+                    .findFirst()
+                    .orElseThrow();
+            UploadLog log = history.addUploadLog(UploadSchedule.createUntimed(new int[] {payment}));
+            log.recordStart(0, sentMicros);
+            log.recordDelivery(0, sentMicros);
+            log.recordAcceptance(0, scenario.equals("kept") ? 1 : 0, sentMicros);
+            if (scenario.equals("repeated")) {
+              log.recordAcceptance(0, 1, sentMicros + 1);
+            } else if (scenario.equals("repeated in one datagram")) {
+              log.recordUploadAcceptance(0, new UploadLog.Acceptance(1, sentMicros + 1));
+            }
+            log.recordEnd(0, 1, END_MICROS, history.verdicts().findFirstVerdict(payment));
+            return this;
+          }
+        };
+
+    ViolationCollector violations =
+        run.checkHistory(
+            new GatewayFault(0, Action.KILL, sentMicros, sentMicros + 1, sentMicros + 1));
+
+    if (exemption == null) {
+      assertThat(violations.listMessages()).singleElement(STRING).endsWith("got EXPIRED");
     } else {
       assertExempted(violations, exemption);
     }
