@@ -75,12 +75,16 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
   private final Executor largeRequests;
   private final SerialRequestDecoder decoder;
   private final ByteBudget budget;
+  private final PipeliningTimer pipeliningTimer;
 
   /** That of the current exchange. While its handler runs, it outlasts the connection. */
   private ByteBudget.Lease lease;
 
   /** Also true while a complete upload waits for admission. */
   private boolean isHandlerRunning;
+
+  /** Whether a complete request waits in {@link #largeRequests}. */
+  private boolean isHandlerQueued;
 
   /** From its accepted head until its response has been written. */
   private @Nullable ServerRequest request;
@@ -137,6 +141,10 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
     this.largeRequests = largeRequests;
     this.budget = budget;
     lease = budget.createLease(WorkClass.READ);
+    pipeliningTimer =
+        new PipeliningTimer(
+            channel.eventLoop(), table.getMetrics().pipeliningTimers, this::hasWaitingInput);
+    decoder.waitListener = pipeliningTimer::recordWaitingInput;
   }
 
   EventLoop getEventLoop() {
@@ -148,7 +156,8 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
   }
 
   long getUnreadNanos() {
-    return admissionTimer == null ? 0 : admissionTimer.getWaitNanos();
+    return Math.max(
+        pipeliningTimer.getWaitNanos(), admissionTimer == null ? 0 : admissionTimer.getWaitNanos());
   }
 
   SSLSession getTlsSession() {
@@ -396,8 +405,21 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
       if (admissionTimer != null) {
         admissionTimer.setWaiting(false);
       }
-      decoder.resumeDecoding(channel);
+      resumeDecoding();
     }
+  }
+
+  private void resumeDecoding() {
+    if (!channel.config().isAutoRead()) {
+      pipeliningTimer.recordResumption();
+    }
+    decoder.resumeDecoding(channel);
+  }
+
+  private boolean hasWaitingInput() {
+    return isHandlerQueued
+        || (isAwaitingAdmission && body != null)
+        || (channel.isOpen() && decoder.isPaused() && decoder.hasBufferedBytes(channel));
   }
 
   private void discardBody() {
@@ -444,6 +466,7 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
       table.markBusy(this);
     }
     if (bytes.length > MAX_SMALL_BODY_BYTES) {
+      isHandlerQueued = true;
       largeRequests.execute(() -> runHandler(completeRequest, bytes));
     } else {
       runHandler(completeRequest, bytes);
@@ -457,6 +480,8 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
       handleFailure(e);
     }
     clearAdmissionTimer();
+    isHandlerQueued = false;
+    pipeliningTimer.stopIfCaughtUp();
   }
 
   private void handleFailure(RuntimeException error) {
@@ -598,7 +623,7 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
     }
     if (isKeepAlive) {
       if (!isReading) {
-        decoder.resumeDecoding(channel);
+        resumeDecoding();
       }
     } else if (isReading && isInputOpen()) {
       isLingering = true;

@@ -32,6 +32,9 @@ final class ConnectionMetrics {
   /** The uploads that have waited for the byte budget, and that no handler has got yet. */
   final Set<AdmissionTimer> delayedUploads = ConcurrentHashMap.newKeySet();
 
+  /** Those of the connections whose input waits behind an earlier request. */
+  final Set<PipeliningTimer> pipeliningTimers = ConcurrentHashMap.newKeySet();
+
   private final MeterRegistry registry;
   private final Tags tags;
   private final Counter completedHandshakes;

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.DoublePredicate;
+import java.util.stream.LongStream;
 import org.offpay.cluster.config.Address;
 import org.offpay.gateway.budget.ByteBudget;
 import org.offpay.gateway.http.ConnectionMetrics.DropReason;
@@ -116,9 +117,13 @@ public final class HttpListener implements AutoCloseable {
     isOverloaded = condition;
   }
 
-  /** Returns the longest wait for the byte budget of an upload that no handler has got yet. */
+  /** Returns the longest wait of an upload that no handler has got yet. */
   public long getMaxUnreadNanos() {
-    return metrics.delayedUploads.stream().mapToLong(AdmissionTimer::getWaitNanos).max().orElse(0);
+    return LongStream.concat(
+            metrics.delayedUploads.stream().mapToLong(AdmissionTimer::getWaitNanos),
+            metrics.pipeliningTimers.stream().mapToLong(PipeliningTimer::getWaitNanos))
+        .max()
+        .orElse(0);
   }
 
   int getConnectionCount() {

@@ -44,6 +44,9 @@ final class SerialRequestDecoder extends HttpRequestDecoder {
     }
   }
 
+  /** Runs whenever input has to wait because decoding is paused. */
+  Runnable waitListener = () -> {};
+
   private final FieldCounter fieldCounter;
   private boolean isPaused;
   private volatile boolean isInputEnded;
@@ -107,6 +110,7 @@ final class SerialRequestDecoder extends HttpRequestDecoder {
       throws Exception {
     if (isPaused) {
       context.channel().config().setAutoRead(false);
+      waitListener.run();
       return;
     }
     super.decode(context, input, output);

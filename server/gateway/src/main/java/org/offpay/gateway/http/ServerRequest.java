@@ -72,7 +72,9 @@ public final class ServerRequest {
     connection.reserveBytes(byteCount);
   }
 
-  /** Returns how long an upload has waited for the byte budget. Call it in the handler. */
+  /**
+   * Returns how long an upload has waited for the byte budget or its turn. Call it in the handler.
+   */
   public long getUnreadNanos() {
     return connection.getUnreadNanos();
   }

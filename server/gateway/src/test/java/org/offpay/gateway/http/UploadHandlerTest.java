@@ -19,7 +19,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -53,6 +55,7 @@ class UploadHandlerTest {
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final List<Socket> sockets = new ArrayList<>();
+  private final BlockingQueue<ServerRequest> slowRequests = new LinkedBlockingQueue<>();
   private final AtomicLong clockNanos = new AtomicLong();
   private final ByteBudget budget = new ByteBudget(64 << 20, clockNanos::get);
   private FakeCluster cluster;
@@ -71,7 +74,12 @@ class UploadHandlerTest {
     Route route = UploadHandler.createRoute(gateway.pipeline, gateway.registry);
     ListenerOptions options =
         new ListenerOptions("test", new Address(HOST, 0), Optional.empty(), 100, budget);
-    listener = new HttpListener(options, List.of(route), eventLoops, gateway.registry);
+    listener =
+        new HttpListener(
+            options,
+            List.of(route, new Route("GET", "/slow", 0, slowRequests::add)),
+            eventLoops,
+            gateway.registry);
     listener.refuseConnectionsWhile(gateway.pipeline::isBacklogFull);
     gateway.pipeline.setUnreadTimeSource(listener::getMaxUnreadNanos);
     port = listener.getPort();
@@ -247,6 +255,35 @@ class UploadHandlerTest {
   }
 
   @Test
+  void post_deadlinePassesBehindEarlierRequestsOfItsConnection_holdsExpiryAndSettles()
+      throws Exception {
+    waitUntil(() -> cluster.reportedMillisByShard.getOrDefault(0, 0L) > 0);
+    List<byte[]> packets = cluster.createPackets(0, 1);
+    Socket socket = openSocket();
+    socket.getOutputStream().write("GET /slow HTTP/1.1\r\nHost: a\r\n\r\n".getBytes(US_ASCII));
+    ServerRequest slowRequest = slowRequests.take();
+    for (List<byte[]> uploaded : List.of(List.<byte[]>of(), packets)) {
+      byte[] body = UploadCodec.encodeRequest(uploaded);
+      writeRequest(socket, body.length, body);
+    }
+    // The same event loop has then seen the pipelined input.
+    assertThat(postChunked(UploadCodec.encodeRequest(List.of())).statusCode()).isEqualTo(200);
+    long deadlineMillis = System.currentTimeMillis();
+    cluster.heldDeadlinesByPayment.put(
+        PacketHeader.tryParse(packets.get(0)).paymentId(), deadlineMillis);
+
+    for (int count = 0; count < 2; count++) {
+      cluster.reportedMillisByShard.remove(0);
+      waitUntil(() -> cluster.reportedMillisByShard.containsKey(0));
+    }
+    assertThat(cluster.reportedMillisByShard.get(0)).isLessThan(deadlineMillis);
+    slowRequest.sendResponse(ServerResponse.ofContent("text/plain", new byte[0]));
+
+    waitUntil(() -> cluster.decisions.size() == 1);
+    waitUntil(() -> listener.getMaxUnreadNanos() == 0);
+  }
+
+  @Test
   void close_uploadWaitsForFullShare_isSpooled() throws Exception {
     budget.createLease(WorkClass.UPLOAD).forceResize(UPLOAD_SHARE_BYTES);
     sendAndHangUp(cluster.createPackets(0, 150));
@@ -376,7 +413,11 @@ class UploadHandlerTest {
   }
 
   private Socket sendRequest(long declaredLength, byte[] body) throws IOException {
-    Socket socket = openSocket();
+    return writeRequest(openSocket(), declaredLength, body);
+  }
+
+  private static Socket writeRequest(Socket socket, long declaredLength, byte[] body)
+      throws IOException {
     socket
         .getOutputStream()
         .write(
