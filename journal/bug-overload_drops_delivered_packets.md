@@ -18,7 +18,8 @@ No build can avoid both faults. A packet's shard is known only once it is read, 
 the healthy shards too. Only discarding tells the sender.
 
 **A lost disk** (`disk_loss_drops_unconfirmed_packets`). At ten times the capacity, about 8,600 packets of hang-ups were lost when their gateway was wiped up to 5 s after reading them. Giving hang-ups a second copy was tried: other
-gateways then verify them too, and in the flow-control simulation the connected phones got 8,900 verdicts a second, below its limit of 9,000. It was dropped, because it only shortens the window: a gateway that reaches no node, or has just read a packet, still has the only copy.
+gateways then verify them too, and in the flow-control simulation the connected phones got 8,900 verdicts a second, below its limit of 9,000. That version was dropped. A [later one](bug-hangup_backlog_lost_with_gateway.md) avoids the second verification, and shortens the window to about a second.
+No version can close it: a gateway that reaches no node, or has just read a packet, has the only copy.
 
 **Tests.** `UploadHandlerTest.post_clientHangsUpWhileUploadShareIsFull_settlesOnceThereIsRoom`, `PacketPipelineTest.uploadPackets_shardSaturated_refusesButSettlesWithSpareCapacity`. The script failed before. Now all 300 payments settle, none after 30 s.
 

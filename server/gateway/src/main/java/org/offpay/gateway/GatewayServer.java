@@ -39,6 +39,7 @@ import org.offpay.gateway.packets.PacketCrypto;
 import org.offpay.gateway.packets.PacketPipeline;
 import org.offpay.gateway.packets.RequestVerifier;
 import org.offpay.gateway.routes.JsonApi;
+import org.offpay.gateway.spool.BacklogCopier;
 import org.offpay.gateway.spool.CopyReplayer;
 import org.offpay.gateway.spool.NodeCopies;
 import org.offpay.gateway.spool.Spool;
@@ -138,6 +139,10 @@ public final class GatewayServer implements AutoCloseable {
     PacketCrypto crypto = new BatchPacketCrypto(batchVerifier, requestVerifier);
     CopyReplayer copyReplayer =
         addResource(new CopyReplayer(config.gatewayId(), ledger.getShardClient(), spool));
+    NodeCopies nodeCopies =
+        new NodeCopies(
+            config.gatewayId(), ledger.getShardClient(), copyReplayer::holdsExpiry, new Random());
+    BacklogCopier.startCopying(ledger.getShardClient(), spool, nodeCopies);
     PacketPipeline pipeline =
         addResource(
             new PacketPipeline(
@@ -146,11 +151,7 @@ public final class GatewayServer implements AutoCloseable {
                 workers,
                 crypto,
                 spool,
-                new NodeCopies(
-                    config.gatewayId(),
-                    ledger.getShardClient(),
-                    copyReplayer::holdsExpiry,
-                    new Random()),
+                nodeCopies,
                 budget,
                 CACHE_CAPACITY,
                 registry));

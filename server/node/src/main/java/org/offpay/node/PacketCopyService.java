@@ -32,6 +32,7 @@ import org.offpay.io.CriticalThreads;
 import org.offpay.io.DurableFiles;
 import org.offpay.ledger.api.Cbor;
 import org.offpay.ledgerclient.PacketCopyCall;
+import org.offpay.ledgerclient.PacketCopyCall.Backlog;
 import org.offpay.ledgerclient.PacketCopyCall.CopyFile;
 import org.offpay.ledgerclient.PacketCopyCall.Fetch;
 import org.offpay.ledgerclient.PacketCopyCall.Store;
@@ -48,14 +49,13 @@ import org.slf4j.LoggerFactory;
 final class PacketCopyService implements ServiceHandler, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(PacketCopyService.class);
   private static final Pattern FILE_NAME = Pattern.compile("(-?\\d{1,5})_(\\d{1,18})\\.copy");
-  private static final long MAX_FILE_ID = 1L << 59;
   private static final long MAX_FILE_BYTES = 512 << 10;
   private static final long MAX_TOTAL_BYTES = 512 << 20;
 
   /** Copies must never fill the disk of the replicas. */
   private static final long MIN_FREE_BYTES = 256 << 20;
 
-  /** A new file collects records for this long before it is replayed. */
+  /** A file is replayed this long after its creation or renewal. Meanwhile it collects records. */
   private static final long COLLECTION_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   /** A fetched file is offered again after this time. */
@@ -157,12 +157,31 @@ final class PacketCopyService implements ServiceHandler, AutoCloseable {
       if (call.deletedFileId() != null) {
         deleteFile(call.deletedFileId());
       }
+      if (call.backlog() != null) {
+        call.backlog().deletedFileIds().forEach(this::deleteFile);
+        call.backlog().renewedFileIds().forEach(this::renewFile);
+      }
       CopyFile file = call.fetch() == null ? null : fetchFile(call.fetch());
-      List<Integer> partitions = call.fetch() == null ? List.of() : listPartitions();
-      queued
-          .response()
-          .complete(
-              Cbor.encode(new PacketCopyCall.Result(partitions, file, minTimeMillis.getAsLong())));
+      List<StoredFile> listed = call.fetch() == null ? List.of() : listFiles();
+      queued.response().complete(Cbor.encode(createResult(listed, file)));
+    }
+  }
+
+  private PacketCopyCall.Result createResult(List<StoredFile> listed, @Nullable CopyFile fetched) {
+    return new PacketCopyCall.Result(
+        listed.stream().map(file -> file.partition).distinct().toList(),
+        fetched,
+        minTimeMillis.getAsLong(),
+        listed.stream()
+            .filter(file -> file.partition == Backlog.PARTITION)
+            .map(file -> file.id)
+            .toList());
+  }
+
+  private void renewFile(long id) {
+    StoredFile file = filesById.get(id);
+    if (file != null) {
+      file.nextFetchNanos = clockNanos.getAsLong() + COLLECTION_NANOS;
     }
   }
 
@@ -176,9 +195,14 @@ final class PacketCopyService implements ServiceHandler, AutoCloseable {
       Set<Path> changedPaths = new HashSet<>();
       for (Store store : stores) {
         StoredFile file = openFilesByPartition.get(store.partition());
-        if (file == null || file.byteCount >= MAX_FILE_BYTES) {
-          // Random, so that a late deletion cannot name a file of a later process.
-          file = addFile(ThreadLocalRandom.current().nextLong(MAX_FILE_ID), store.partition());
+        if (store.fileId() != null) {
+          file = addFile(store.fileId(), store.partition());
+          changedPaths.add(directory);
+        } else if (file == null || file.byteCount >= MAX_FILE_BYTES) {
+          file =
+              addFile(
+                  ThreadLocalRandom.current().nextLong(PacketCopyCall.MAX_FILE_ID),
+                  store.partition());
           openFilesByPartition.put(store.partition(), file);
           changedPaths.add(directory);
         }
@@ -237,16 +261,14 @@ final class PacketCopyService implements ServiceHandler, AutoCloseable {
     }
   }
 
-  /** Returns the partitions for which gateways hold expiry. */
-  private List<Integer> listPartitions() {
+  /** Returns the files for which gateways hold expiry. */
+  private List<StoredFile> listFiles() {
     long nowNanos = clockNanos.getAsLong();
     return filesById.values().stream()
         .filter(
             file ->
                 file.unreadableSinceNanos == null
                     || nowNanos - file.unreadableSinceNanos < UNREADABLE_HOLD_NANOS)
-        .map(file -> file.partition)
-        .distinct()
         .toList();
   }
 

@@ -37,10 +37,33 @@ class PacketCopyServiceTest {
     }
   }
 
+  @Test
+  void fetch_backlogFiles_offersOnlyThoseThatAreNeitherRenewedNorDeleted(@TempDir Path directory)
+      throws IOException {
+    try (PacketCopyService service = new PacketCopyService(directory, clockNanos::get, () -> 0)) {
+      for (long id = 1; id <= 3; id++) {
+        var store = new PacketCopyCall.Store(PacketCopyCall.Backlog.PARTITION, new byte[1], id);
+        executeCall(service, new PacketCopyCall(store, null, null));
+      }
+      clockNanos.set(TimeUnit.SECONDS.toNanos(2));
+      var backlog = new PacketCopyCall.Backlog(List.of(1L), List.of(2L));
+      executeCall(service, new PacketCopyCall(null, null, null, backlog));
+
+      assertThat(fetchAt(service, 4, null).file().id()).isEqualTo(3);
+      assertThat(fetchAt(service, 4, null).file()).isNull();
+      assertThat(fetchAt(service, 4, 3L).backlogFileIds()).containsExactly(1L);
+      assertThat(fetchAt(service, 5, null).file().id()).isEqualTo(1);
+    }
+  }
+
   private PacketCopyCall.Result fetchAt(
       PacketCopyService service, int seconds, Long deletedFileId) {
     clockNanos.set(TimeUnit.SECONDS.toNanos(seconds));
     var call = new PacketCopyCall(null, deletedFileId, new PacketCopyCall.Fetch(List.of()));
+    return executeCall(service, call);
+  }
+
+  private static PacketCopyCall.Result executeCall(PacketCopyService service, PacketCopyCall call) {
     return Cbor.decode(
         service.handleCall(Identity.ofGateway(0), Unpooled.wrappedBuffer(Cbor.encode(call))).join(),
         PacketCopyCall.Result.class);

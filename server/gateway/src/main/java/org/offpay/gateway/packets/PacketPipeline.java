@@ -43,6 +43,9 @@ public final class PacketPipeline implements AutoCloseable {
   /** The backlog of disconnected clients may hold this many packets, or a second's verdicts. */
   private static final long MIN_BACKLOG_LIMIT = 2_000;
 
+  /** A backlog of this age takes most of the workers, so that it still settles within 30 s. */
+  private static final long URGENT_BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   // There is spare capacity this long after an overload, while the workers' queue is this short.
   private static final long OVERLOAD_RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final double MAX_IDLE_BACKLOG_SECONDS = 0.02;
@@ -311,7 +314,10 @@ public final class PacketPipeline implements AutoCloseable {
     if (wasClosing) {
       volatilePacketCount = current.stream().mapToLong(Upload::countVolatilePackets).sum();
     }
-    long backlogCount = spool.getBacklogBytes(Partition.UNOPENED) / PacketHeader.PACKET_LENGTH;
+    long backlogCount =
+        (spool.getBacklogBytes(Partition.UNOPENED) + spool.getAdoptedBytes())
+            / PacketHeader.PACKET_LENGTH;
+    packets.setReplayUrgent(backlogCount > 0 && isBacklogOld());
     double verdictsPerSecond = retrySchedule.getVerdictsPerSecond(scheduler.getNowNanos());
     ByteBudget.Lease probe = budget.createLease(WorkClass.UPLOAD);
     backlogRatio = backlogCount / Math.max(MIN_BACKLOG_LIMIT, verdictsPerSecond);
@@ -321,6 +327,12 @@ public final class PacketPipeline implements AutoCloseable {
       scheduler.scheduleTask(
           this::checkTimeouts, TimeUnit.MILLISECONDS.toNanos(CHECK_INTERVAL_MILLIS));
     }
+  }
+
+  private boolean isBacklogOld() {
+    long nowNanos = scheduler.getNowNanos();
+    long oldestNanos = spool.findOldestReceivedAtNanos(List.of(Partition.UNOPENED), nowNanos);
+    return spool.getAdoptedBytes() > 0 || nowNanos - oldestNanos > URGENT_BACKLOG_NANOS;
   }
 
   private void logDiscardedPackets(long loggedCount) {

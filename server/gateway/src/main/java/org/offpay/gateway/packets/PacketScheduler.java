@@ -118,6 +118,10 @@ final class PacketScheduler {
     }
   }
 
+  synchronized void setReplayUrgent(boolean isUrgent) {
+    queue.isReplayUrgent = isUrgent;
+  }
+
   synchronized int getActiveCount() {
     return startedTasks.size();
   }

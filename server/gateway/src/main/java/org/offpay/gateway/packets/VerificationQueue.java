@@ -2,6 +2,7 @@ package org.offpay.gateway.packets;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
@@ -39,9 +40,12 @@ final class VerificationQueue {
     }
   }
 
+  /** Leaves only one turn of each batch to the uploads. */
+  boolean isReplayUrgent;
+
   private final Queue<Flow> firstTurns = new ArrayDeque<>();
   private final Queue<Flow> laterTurns = new ArrayDeque<>();
-  private final Queue<Flow> replays = new ArrayDeque<>();
+  private final Deque<Flow> replays = new ArrayDeque<>();
   private final QueueTimeout timeout;
   private final Runnable overloadListener;
   private long queuedMicros;
@@ -69,10 +73,13 @@ final class VerificationQueue {
   /** Removes the tasks of one batch, and returns their estimated work. */
   long takeBatch(Consumer<PacketTask> batch) {
     long initialMicros = queuedMicros;
-    takeTurns(replays, replays, initialMicros - BATCH_MICROS / 2, batch);
-    takeTurns(firstTurns, laterTurns, initialMicros - BATCH_MICROS, batch);
-    takeTurns(laterTurns, laterTurns, initialMicros - BATCH_MICROS, batch);
-    takeTurns(replays, replays, initialMicros - BATCH_MICROS, batch);
+    // In turns, all files finish together, and the workers then lack replays until the next start.
+    Consumer<Flow> requeueReplay = isReplayUrgent ? replays::addFirst : replays::addLast;
+    int reservedMicros = isReplayUrgent ? BATCH_MICROS - TURN_MICROS : BATCH_MICROS / 2;
+    takeTurns(replays, requeueReplay, initialMicros - reservedMicros, batch);
+    takeTurns(firstTurns, laterTurns::add, initialMicros - BATCH_MICROS, batch);
+    takeTurns(laterTurns, laterTurns::add, initialMicros - BATCH_MICROS, batch);
+    takeTurns(replays, requeueReplay, initialMicros - BATCH_MICROS, batch);
     return initialMicros - queuedMicros;
   }
 
@@ -100,7 +107,7 @@ final class VerificationQueue {
 
   /** Serves {@code flows} until the queued work has fallen to {@code endMicros}. */
   private void takeTurns(
-      Queue<Flow> flows, Queue<Flow> unfinishedFlows, long endMicros, Consumer<PacketTask> batch) {
+      Queue<Flow> flows, Consumer<Flow> requeue, long endMicros, Consumer<PacketTask> batch) {
     while (queuedMicros > endMicros && !flows.isEmpty()) {
       Flow flow = flows.remove();
       long turnEndMicros = queuedMicros - TURN_MICROS;
@@ -110,7 +117,7 @@ final class VerificationQueue {
         batch.accept(task);
       }
       if (!flow.tasks().isEmpty()) {
-        unfinishedFlows.add(flow);
+        requeue.accept(flow);
       }
     }
   }

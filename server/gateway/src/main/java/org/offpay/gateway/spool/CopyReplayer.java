@@ -35,15 +35,23 @@ public final class CopyReplayer implements AutoCloseable {
   /** A check reports a node that has not answered for this long. */
   private static final long SILENT_NODE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  /** A failed gateway's backlog needs as large a share of the workers as this gateway's own. */
+  private static final int MAX_BACKLOG_REPLAYS = PartitionSpool.MAX_REPLAYING_FILES;
+
   private static final int NO_NODE = -1;
 
   private final ShardClient client;
   private final Scheduler scheduler;
   private final Spool spool;
-  private final Set<Integer> busyNodeIds = new HashSet<>();
+
+  /** The running calls of {@link #replayFiles} for each node that has any. */
+  private final Map<Integer, Integer> replayCountsByNodeId = new HashMap<>();
 
   /** The partitions that each node has listed in all of its answers. */
   private final Map<Integer, Set<Integer>> initialPartitionsByNodeId = new HashMap<>();
+
+  /** The same for files of {@link Partition#UNOPENED}, which a busy gateway adds continuously. */
+  private final Map<Integer, Set<Long>> initialBacklogFileIdsByNodeId = new HashMap<>();
 
   private final Map<Integer, Long> answerNanosByNodeId = new HashMap<>();
 
@@ -96,7 +104,7 @@ public final class CopyReplayer implements AutoCloseable {
       knownDamageCount = damageCount;
       startCheck();
     }
-    List<Integer> partitions = List.of(shard, Partition.UNCONFIRMED.id());
+    List<Integer> partitions = List.of(shard, Partition.UNCONFIRMED.id(), Partition.UNOPENED.id());
     return isCheckingCopies
         && (awaitsNode()
             || initialPartitionsByNodeId.values().stream()
@@ -127,6 +135,7 @@ public final class CopyReplayer implements AutoCloseable {
   private void startCheck() {
     isCheckingCopies = true;
     initialPartitionsByNodeId.clear();
+    initialBacklogFileIdsByNodeId.clear();
   }
 
   private void checkSilentNodes(List<Integer> nodeIds) {
@@ -156,13 +165,13 @@ public final class CopyReplayer implements AutoCloseable {
       return;
     }
     List<Integer> nodeIds = client.getTopology().nodes().stream().map(Topology.Node::id).toList();
-    pollNode(nodeIds.get((int) (pollCount++ % nodeIds.size())), null);
+    pollNode(nodeIds.get((int) (pollCount++ % nodeIds.size())));
     if (isCheckingCopies) {
       initialPartitionsByNodeId.keySet().retainAll(nodeIds);
       checkSilentNodes(nodeIds);
       nodeIds.stream()
           .filter(nodeId -> !Set.of().equals(initialPartitionsByNodeId.get(nodeId)))
-          .forEach(nodeId -> pollNode(nodeId, null));
+          .forEach(this::pollNode);
       if (!awaitsNode() && initialPartitionsByNodeId.values().stream().allMatch(Set::isEmpty)) {
         isCheckingCopies = false;
       }
@@ -170,16 +179,19 @@ public final class CopyReplayer implements AutoCloseable {
     scheduler.scheduleTask(this::pollNodes, POLL_INTERVAL_NANOS);
   }
 
+  private void pollNode(int nodeId) {
+    if (!replayCountsByNodeId.containsKey(nodeId)) {
+      replayFiles(nodeId, null);
+    }
+  }
+
   /** Replays one file after another, until the node has none or one remains undecided. */
-  private void pollNode(int nodeId, @Nullable Long decidedFileId) {
-    ByteBudget.Lease lease =
-        isClosed || busyNodeIds.contains(nodeId)
-            ? null
-            : spool.budget.tryReserve(WorkClass.REPLAY, 0);
+  private void replayFiles(int nodeId, @Nullable Long decidedFileId) {
+    ByteBudget.Lease lease = isClosed ? null : spool.budget.tryReserve(WorkClass.REPLAY, 0);
     if (lease == null) {
       return;
     }
-    busyNodeIds.add(nodeId);
+    replayCountsByNodeId.merge(nodeId, 1, Integer::sum);
     List<Integer> unavailable =
         IntStream.range(Partition.UNCONFIRMED.id(), client.getTopology().shards().size())
             .filter(id -> !spool.availability.test(new Partition(id)))
@@ -195,9 +207,10 @@ public final class CopyReplayer implements AutoCloseable {
         .whenCompleteAsync(
             (fileId, error) -> {
               lease.release();
-              busyNodeIds.remove(nodeId);
+              replayCountsByNodeId.computeIfPresent(
+                  nodeId, (id, count) -> count == 1 ? null : count - 1);
               if (fileId != null) {
-                pollNode(nodeId, fileId);
+                replayFiles(nodeId, fileId);
               }
             },
             scheduler);
@@ -207,14 +220,16 @@ public final class CopyReplayer implements AutoCloseable {
   private CompletableFuture<@Nullable Long> handleResult(
       int nodeId, PacketCopyCall.Result result, ByteBudget.Lease lease) {
     answerNanosByNodeId.put(nodeId, scheduler.getNowNanos());
-    initialPartitionsByNodeId
-        .computeIfAbsent(nodeId, unused -> new HashSet<>(result.partitions()))
-        .retainAll(result.partitions());
+    recordListing(nodeId, result);
     CopyFile file = result.file();
     if (file == null) {
       return CompletableFuture.completedFuture(null);
     }
     lease.forceResize(file.records().length);
+    long adoptedBytes = file.partition() == Partition.UNOPENED.id() ? file.records().length : 0;
+    if (adoptedBytes > 0 && replayCountsByNodeId.getOrDefault(nodeId, 0) < MAX_BACKLOG_REPLAYS) {
+      replayFiles(nodeId, null);
+    }
     SpoolCodec.Content content = SpoolCodec.decodeRecords(file.records());
     if (content.isDamaged()) {
       logger.warn(
@@ -223,9 +238,25 @@ public final class CopyReplayer implements AutoCloseable {
           nodeId,
           content.packets().size());
     }
+    spool.adoptedBytes.addAndGet(adoptedBytes);
     return replayer
         .apply(content.packets().stream().map(CopiedPacket::decode).toList())
+        .whenComplete((isFinished, error) -> spool.adoptedBytes.addAndGet(-adoptedBytes))
         .<@Nullable Long>thenApply(isFinished -> isFinished ? file.id() : null);
+  }
+
+  private void recordListing(int nodeId, PacketCopyCall.Result result) {
+    Set<Integer> partitions =
+        initialPartitionsByNodeId.computeIfAbsent(
+            nodeId, unused -> new HashSet<>(result.partitions()));
+    partitions.retainAll(result.partitions());
+    Set<Long> backlogFileIds =
+        initialBacklogFileIdsByNodeId.computeIfAbsent(
+            nodeId, unused -> new HashSet<>(result.backlogFileIds()));
+    backlogFileIds.retainAll(new HashSet<>(result.backlogFileIds()));
+    if (backlogFileIds.isEmpty()) {
+      partitions.remove(Partition.UNOPENED.id());
+    }
   }
 
   private static List<Integer> listGatewayIds(Topology topology) {

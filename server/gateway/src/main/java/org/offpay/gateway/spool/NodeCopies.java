@@ -40,7 +40,7 @@ public final class NodeCopies implements RemoteCopies {
   private long digestsClearedAtNanos;
 
   /** The node that took the last copy, or -1. */
-  private int preferredNodeId = -1;
+  private volatile int preferredNodeId = -1;
 
   public NodeCopies(int gatewayId, ShardClient client, IntPredicate expiryHold, Random random) {
     this.gatewayId = gatewayId;
@@ -53,7 +53,7 @@ public final class NodeCopies implements RemoteCopies {
   @Override
   public CompletableFuture<Boolean> storePackets(
       Partition partition, List<byte[]> packets, long minReceivedAtMillis) {
-    // These wait only for this gateway's capacity, and copying them would spread its overload.
+    // Other gateways would replay these at once and spread the overload: see BacklogCopier.
     if (partition.equals(Partition.UNOPENED)
         || packets.stream().anyMatch(packet -> packet.length > CopiedPacket.MAX_PACKET_BYTES)) {
       return CompletableFuture.completedFuture(false);
@@ -78,7 +78,7 @@ public final class NodeCopies implements RemoteCopies {
         missing.stream()
             .map(packet -> new CopiedPacket(minReceivedAtMillis, packet).encode())
             .toList();
-    var store = new PacketCopyCall.Store(partition.id(), SpoolCodec.encodeRecords(records));
+    var store = new PacketCopyCall.Store(partition.id(), SpoolCodec.encodeRecords(records), null);
     CompletableFuture<Boolean> result = new CompletableFuture<>();
     callNodes(selectNodeIds(), Cbor.encode(new PacketCopyCall(store, null, null)), result)
         .thenRun(() -> result.complete(false));
@@ -99,8 +99,13 @@ public final class NodeCopies implements RemoteCopies {
     return expiryHold.test(shard);
   }
 
-  /** Omits the nodes on this gateway's host, unless all are. */
-  private List<Integer> selectNodeIds() {
+  /** Thread-safe. */
+  long createFileId() {
+    return random.nextLong(PacketCopyCall.MAX_FILE_ID);
+  }
+
+  /** Omits the nodes on this gateway's host, unless all are. Thread-safe. */
+  List<Integer> selectNodeIds() {
     Topology topology = client.getTopology();
     Set<String> ownHosts = new HashSet<>();
     for (Topology.Gateway gateway : topology.gateways()) {

@@ -1,5 +1,7 @@
 package org.offpay.gateway.spool;
 
+import org.offpay.ledgerclient.PacketCopyCall;
+
 /**
  * What a spooled packet waits for. Each partition is replayed on its own, so that one unavailable
  * shard delays no other.
@@ -11,7 +13,7 @@ public record Partition(int id) {
   public static final Partition UNCONFIRMED = new Partition(-1);
 
   /** Packets that wait for capacity, and whose sender can no longer be refused. */
-  public static final Partition UNOPENED = new Partition(-2);
+  public static final Partition UNOPENED = new Partition(PacketCopyCall.Backlog.PARTITION);
 
   /** Packets whose sender was refused, but may never return. They wait for spare capacity. */
   public static final Partition REFUSED = new Partition(-3);

@@ -281,7 +281,15 @@ final class PartitionSpool {
     } catch (IOException e) {
       writtenDigests.clear();
       reportError("reading " + file + " failed: " + e);
+      countDamage(file);
       retryFile(file);
+    }
+  }
+
+  private void countDamage(SpoolFile file) {
+    if (!file.isDamageCounted) {
+      file.isDamageCounted = true;
+      spool.damagedFileCount.incrementAndGet();
     }
   }
 
@@ -302,10 +310,10 @@ final class PartitionSpool {
 
   private void finishReplay(
       SpoolFile file, SpoolCodec.DatedContent content, List<CopiedPacket> remaining) {
-    if (content.isDamaged() && !file.isDamageCounted) {
-      file.isDamageCounted = true;
-      spool.damagedFileCount.incrementAndGet();
+    if (content.isDamaged()) {
+      countDamage(file);
     }
+    file.isReadablePartDecided = remaining.isEmpty();
     boolean isUnchanged =
         !remaining.isEmpty()
             && remaining.size() == content.packets().size()

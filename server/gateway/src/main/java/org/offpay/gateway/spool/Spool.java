@@ -51,6 +51,9 @@ public final class Spool implements AutoCloseable {
   /** The replayed files that have lost records, whose second copies must then hold expiry. */
   final AtomicLong damagedFileCount = new AtomicLong();
 
+  /** The bytes in replay from the {@link Partition#UNOPENED} of a gateway that has failed. */
+  final AtomicLong adoptedBytes = new AtomicLong();
+
   final Scheduler scheduler;
   final Counter errorCounter;
   volatile ByteBudget budget = new ByteBudget(0, () -> 0);
@@ -177,6 +180,11 @@ public final class Spool implements AutoCloseable {
     return spool == null ? 0 : spool.getBacklogBytes();
   }
 
+  /** See {@link #adoptedBytes}. */
+  public long getAdoptedBytes() {
+    return adoptedBytes.get();
+  }
+
   public boolean isEmpty() {
     return partitions.values().stream().allMatch(partition -> partition.getByteCount() == 0);
   }
@@ -190,7 +198,7 @@ public final class Spool implements AutoCloseable {
     return new SpoolFile(directory, partition, nextSequence++, spooledAtMillis, receivedAtNanos);
   }
 
-  private Stream<SpoolFile> streamFiles(Partition partition) {
+  Stream<SpoolFile> streamFiles(Partition partition) {
     return Stream.ofNullable(partitions.get(partition))
         .flatMap(spool -> spool.listFiles().stream());
   }

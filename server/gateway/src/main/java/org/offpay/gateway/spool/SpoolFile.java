@@ -63,6 +63,9 @@ class SpoolFile {
   /** A file with a bad block is replayed repeatedly, but starts only one check of the copies. */
   boolean isDamageCounted;
 
+  /** Whether no readable packet is left undecided, so that only the unread bytes hold expiry. */
+  volatile boolean isReadablePartDecided;
+
   /** Applies only after a failed replay. */
   long nextReplayNanos;
 
@@ -171,6 +174,15 @@ class SpoolFile {
     }
   }
 
+  /** Returns no packets after an I/O error, whose handling is left to the replay. */
+  List<CopiedPacket> peekPackets() {
+    try {
+      return decodeContent(Files.readAllBytes(path)).packets();
+    } catch (IOException e) {
+      return List.of();
+    }
+  }
+
   /** Skips unreadable blocks, and throws only if no block is readable. */
   SpoolCodec.DatedContent readContent(long nowNanos) throws IOException {
     byte[] content;
@@ -217,6 +229,7 @@ class SpoolFile {
   boolean holdsExpiry(long nowNanos) {
     ReadFailure failure = readFailure;
     return failure == null
+        || (failure.isPartial() && !isReadablePartDecided)
         || nowNanos - failure.startNanos()
             < (failure.isPartial() ? BAD_BLOCK_HOLD_NANOS : UNREADABLE_HOLD_NANOS);
   }

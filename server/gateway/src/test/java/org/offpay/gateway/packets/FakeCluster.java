@@ -156,7 +156,8 @@ public final class FakeCluster implements Cluster, NodeCaller {
     if (service == Service.PACKET_COPIES) {
       long nowMillis = System.currentTimeMillis() + clockOffsetMillis;
       return CompletableFuture.supplyAsync(
-          () -> Cbor.encode(new PacketCopyCall.Result(List.of(), null, nowMillis)), SCHEDULER);
+          () -> Cbor.encode(new PacketCopyCall.Result(List.of(), null, nowMillis, List.of())),
+          SCHEDULER);
     }
     return Futures.captureError(() -> callShard(ShardFrames.getShard(bytes), service, bytes))
         .whenCompleteAsync((response, error) -> {}, SCHEDULER);

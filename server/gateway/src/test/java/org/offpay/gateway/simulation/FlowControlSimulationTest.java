@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -146,6 +147,32 @@ class FlowControlSimulationTest {
     region.runLoad(0, 30);
 
     assertThat(region.phones.openPromises.size()).isZero();
+  }
+
+  @Test
+  void overload_gatewayDiesWithBacklogOfHangUps_otherSettlesThemWithin30Seconds() {
+    region.phones.disconnectFraction = 0.1;
+    region.addGateways(2, 1_000);
+    region.runLoad(10_000, 3);
+    List<Long> paymentIds = hangUpAtGateway0(4);
+    region.runLoad(10_000, 1);
+    region.gateways.get(0).isRunning = false;
+    assertThat(countDecided(paymentIds)).isLessThan(1_000);
+
+    region.runLoad(10_000, 29);
+
+    assertThat(countDecided(paymentIds)).isEqualTo(4_000);
+  }
+
+  @Test
+  void overload_burstOfHangUpsNeeds16Seconds_settlesThemWithin30Seconds() {
+    region.addGateways(1, 3_000);
+    region.runLoad(6_000, 2);
+    List<Long> paymentIds = hangUpAtGateway0(48);
+
+    region.runLoad(6_000, 30);
+
+    assertThat(countDecided(paymentIds)).isEqualTo(48_000);
   }
 
   @Test
@@ -328,6 +355,27 @@ class FlowControlSimulationTest {
       assertThat(region.phones.activeRequestCount).as("requests of %s", this).isZero();
       assertThat(region.getMaxReceiptDelayMillis()).as("delay of %s", this).isLessThan(30_000);
     }
+  }
+
+  /** Sends uploads of 1,000 packets on connections that are already open, and returns their ids. */
+  private List<Long> hangUpAtGateway0(int uploadCount) {
+    List<Long> paymentIds =
+        LongStream.range(0, 1_000L * uploadCount).mapToObj(index -> (1 << 24) + index).toList();
+    for (int start = 0; start < paymentIds.size(); start += 1_000) {
+      region
+          .gateways
+          .get(0)
+          .uploadPackets(
+              paymentIds.subList(start, start + 1_000).stream()
+                  .map(id -> SimulatedCpu.createPacket(id, 0))
+                  .toList(),
+              new SimulatedGateway.Sender(false, 0, (results, retryAfterSeconds) -> {}));
+    }
+    return paymentIds;
+  }
+
+  private long countDecided(List<Long> paymentIds) {
+    return paymentIds.stream().filter(shard.decidedAtMillisById::containsKey).count();
   }
 
   private long countUndecidedSpooled() {

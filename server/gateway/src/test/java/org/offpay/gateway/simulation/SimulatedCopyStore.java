@@ -32,7 +32,12 @@ final class SimulatedCopyStore {
   PacketCopyCall.Result executeCall(PacketCopyCall call, long nowMillis) {
     if (call.store() != null) {
       StoredFile file = openFilesByPartition.get(call.store().partition());
-      if (file == null || file.records().size() >= MAX_FILE_BYTES) {
+      if (call.store().fileId() != null) {
+        file =
+            new StoredFile(
+                call.store().fileId(), call.store().partition(), new ByteArrayOutputStream());
+        nextFetchMillisByFile.put(file, nowMillis + COLLECTION_MILLIS);
+      } else if (file == null || file.records().size() >= MAX_FILE_BYTES) {
         file = new StoredFile(nextFileId++, call.store().partition(), new ByteArrayOutputStream());
         openFilesByPartition.put(file.partition(), file);
         nextFetchMillisByFile.put(file, nowMillis + COLLECTION_MILLIS);
@@ -42,12 +47,25 @@ final class SimulatedCopyStore {
     if (call.deletedFileId() != null) {
       nextFetchMillisByFile.keySet().removeIf(file -> file.id() == call.deletedFileId());
     }
+    PacketCopyCall.Backlog backlog = call.backlog();
+    if (backlog != null) {
+      nextFetchMillisByFile.keySet().removeIf(file -> backlog.deletedFileIds().contains(file.id()));
+      nextFetchMillisByFile.replaceAll(
+          (file, millis) ->
+              backlog.renewedFileIds().contains(file.id())
+                  ? nowMillis + COLLECTION_MILLIS
+                  : millis);
+    }
     CopyFile fetched =
         call.fetch() == null ? null : fetchFile(call.fetch().excludedPartitions(), nowMillis);
     return new PacketCopyCall.Result(
         nextFetchMillisByFile.keySet().stream().map(StoredFile::partition).distinct().toList(),
         fetched,
-        0);
+        0,
+        nextFetchMillisByFile.keySet().stream()
+            .filter(file -> file.partition() == PacketCopyCall.Backlog.PARTITION)
+            .map(StoredFile::id)
+            .toList());
   }
 
   private CopyFile fetchFile(List<Integer> excludedPartitions, long nowMillis) {

@@ -24,6 +24,7 @@ import org.offpay.gateway.budget.WorkClass;
 import org.offpay.gateway.packets.Cluster;
 import org.offpay.gateway.packets.PacketPipeline;
 import org.offpay.gateway.packets.ShardFrames;
+import org.offpay.gateway.spool.BacklogCopier;
 import org.offpay.gateway.spool.CopyReplayer;
 import org.offpay.gateway.spool.NodeCopies;
 import org.offpay.gateway.spool.Partition;
@@ -110,6 +111,7 @@ final class SimulatedGateway implements Cluster, NodeCaller, Scheduler {
     SimulatedCpu cpu = new SimulatedCpu(this, packetsPerSecond);
     CopyReplayer replayer = new CopyReplayer(id, client, spool);
     NodeCopies nodeCopies = new NodeCopies(id, client, replayer::holdsExpiry, new Random(id));
+    BacklogCopier.startCopying(client, spool, nodeCopies);
     RemoteCopies copies =
         new RemoteCopies() {
           @Override

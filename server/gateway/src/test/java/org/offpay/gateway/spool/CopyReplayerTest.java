@@ -30,6 +30,7 @@ import org.offpay.transport.Service;
 class CopyReplayerTest implements NodeCaller {
   private volatile List<Integer> copiedPartitions = List.of(0);
   private final VirtualScheduler virtualScheduler = new VirtualScheduler();
+  private List<Long> backlogFileIds = List.of();
   private boolean isNodeDown;
   private int nodeCount = 1;
   private int silentNodeId = -1;
@@ -155,6 +156,22 @@ class CopyReplayerTest implements NodeCaller {
     assertThat(replayer.holdsExpiry(0)).isFalse();
   }
 
+  @Test
+  void holdsExpiry_backlogIsCopiedContinuously_holdsOnlyForFilesFromBeforeTheStart(
+      @TempDir Path directory) throws IOException {
+    copiedPartitions = List.of(Partition.UNOPENED.id());
+    backlogFileIds = List.of(1L, 2L);
+    startInVirtualTime(directory);
+
+    backlogFileIds = List.of(2L, 3L);
+    virtualScheduler.runForSeconds(2);
+    assertThat(replayer.holdsExpiry(0)).isTrue();
+
+    backlogFileIds = List.of(3L, 4L);
+    virtualScheduler.runForSeconds(2);
+    assertThat(replayer.holdsExpiry(0)).isFalse();
+  }
+
   private void replayDamagedFile(Spool spool, Path directory) throws IOException {
     try (var files = Files.newDirectoryStream(directory, "*.spool")) {
       Files.writeString(files.iterator().next(), "damaged");
@@ -175,7 +192,7 @@ class CopyReplayerTest implements NodeCaller {
           new RpcException(RpcException.Reason.UNREACHABLE, "the node is down"));
     }
     return CompletableFuture.completedFuture(
-        Cbor.encode(new PacketCopyCall.Result(copiedPartitions, null, 0)));
+        Cbor.encode(new PacketCopyCall.Result(copiedPartitions, null, 0, backlogFileIds)));
   }
 
   @Override

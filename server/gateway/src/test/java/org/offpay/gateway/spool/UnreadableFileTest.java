@@ -19,6 +19,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.gateway.budget.ByteBudget;
 
 /** A spool file of four blocks with eight records each, of which a range cannot be read. */
@@ -73,6 +75,30 @@ class UnreadableFileTest {
       errorEndOffset = 0;
       waitUntil(() -> partition.getByteCount() == 0);
       assertThat(decidedNumbers).hasSize(32);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replay_unreadableBytesAndNoDecision_holdsExpiryAndStartsCheckOfCopies(
+      boolean isWholeFileUnreadable, @TempDir Path emptyDirectory) throws IOException {
+    if (isWholeFileUnreadable) {
+      errorStartOffset = 0;
+      errorEndOffset = Integer.MAX_VALUE;
+    }
+    try (Spool spool = Spool.open(emptyDirectory, 1 << 20, new SimpleMeterRegistry())) {
+      spool.startReplay(
+          ByteBudget.createForHeap(),
+          partition -> true,
+          (partition, packets, receivedAtNanos, minReceivedAtMillis) ->
+              CompletableFuture.completedFuture(packets));
+      PartitionSpool partition = new PartitionSpool(SHARD, spool);
+      partition.addFile(file);
+      spool.scheduler.execute(partition::startReplays);
+
+      waitUntil(() -> file.failedReplayCount > 0);
+      assertThat(spool.damagedFileCount).hasValue(1);
+      assertThat(file.holdsExpiry(System.nanoTime() + TimeUnit.SECONDS.toNanos(20))).isTrue();
     }
   }
 
