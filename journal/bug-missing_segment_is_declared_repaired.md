@@ -10,6 +10,6 @@
 
 **Tests.** `RepairTest.start_fileIsMissingAndNoMemberSuppliesIt_waitsForTheFile` and `ArchiveTest.read_retainedSegmentIsMissing_failsTheStore`.
 
-**Reproduction.** It failed on 0.6.0, and passes with the fix.
+**Reproduction.** It failed on 0.6.0, and passes with the fix. A restarted node now waits for another member before it tries a repair, so the original's paused members no longer reach the repair. An independent model therefore let them answer and blocked their reads of the segment. The node failed to download it twice, repaired once the reads resumed, and answered correctly.
 
 **Cost.** A replica with a missing file does not vote until another member supplies a snapshot.
