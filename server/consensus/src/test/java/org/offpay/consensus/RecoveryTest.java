@@ -247,6 +247,28 @@ class RecoveryTest extends ClusterTestBase {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {0, 10})
+  void start_rebootedWithAShortLogAndADamagedTail_countsTowardNoIntactMajority(int tailLength)
+      throws IOException {
+    startWithSnapshotAndSegments();
+    node2.start();
+    cluster.waitUntilConverged();
+    node3.kill();
+    cluster.commitValues(10);
+    node1.kill();
+    node2.kill();
+    node2.deleteRecoveryRecord();
+    List<Path> segments = node2.listFiles("log");
+    Files.delete(segments.get(segments.size() - 1));
+    Files.write(node2.directory.resolve("current/tail"), new byte[tailLength]);
+    node3.start();
+    node2.start();
+
+    cluster.waitUntil(() -> node2.getGroup().findAwaitedConsent().isPresent());
+    assertThat(node2.getGroup().findAwaitedConsent()).contains(RecoveryConsent.EXPORT_ONLY);
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void start_rebootedWithoutTheEndOfItsLog_countsTowardNoIntactMajority(boolean isDeleted)
       throws IOException {

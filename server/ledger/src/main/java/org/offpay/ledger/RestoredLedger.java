@@ -160,7 +160,11 @@ public record RestoredLedger(Ledger ledger) {
    */
   public boolean hasAmbiguousWalletIds(int activeCount, long nowMillis) {
     Shard shard = getShard();
+    // Release 0.6.0 stored no home shard count, and its added shards took wallets at once.
+    boolean lacksHomeShardCount =
+        shard.openWrites.isRecovering() && shard.findHomeShardCount().isEmpty();
     return shard.hasAmbiguousWalletIds()
+        || (lacksHomeShardCount && shard.transfers.getShardCount() < activeCount)
         || (getHomeShardCount(activeCount) < activeCount
             && nowMillis >= shard.restore.getPoint().getRecoveryEndMillis());
   }

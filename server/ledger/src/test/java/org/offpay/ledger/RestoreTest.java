@@ -187,6 +187,15 @@ class RestoreTest {
   }
 
   @Test
+  void hasAmbiguousWalletIds_recoveryWithoutHomeShardCount_holdsIfShardsWereAddedLater() {
+    restoreBackup(ledger -> {});
+    RestoredLedger second = new RestoredLedger(shard.ledger);
+
+    assertThat(second.hasAmbiguousWalletIds(3, shard.timeMillis)).isTrue();
+    assertThat(second.hasAmbiguousWalletIds(2, shard.timeMillis)).isFalse();
+  }
+
+  @Test
   void hasAmbiguousWalletIds_backupInRecoveryPeriod_holdsIfAddedShardsMayHaveTakenWallets() {
     restoreBackup(ledger -> ledger.setHomeShardCount(1));
     RestoredLedger second = new RestoredLedger(shard.ledger);

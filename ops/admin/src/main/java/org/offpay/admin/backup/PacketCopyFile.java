@@ -2,6 +2,8 @@ package org.offpay.admin.backup;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
@@ -23,11 +25,19 @@ public record PacketCopyFile(byte[] content, boolean isIntact) {
     return Math.max(0, file.toFile().length() - Integer.BYTES);
   }
 
-  /** No bytes count as intact, because they stand for a file that a follower has just deleted. */
+  /** A file that a follower has just deleted counts as intact and empty. */
+  public static PacketCopyFile readFrom(Path file) throws IOException {
+    try {
+      return decode(Files.readAllBytes(file));
+    } catch (NoSuchFileException e) {
+      return new PacketCopyFile(new byte[0], true);
+    }
+  }
+
   public static PacketCopyFile decode(byte[] stored) {
     int length = stored.length - Integer.BYTES;
     if (length < 0) {
-      return new PacketCopyFile(stored, stored.length == 0);
+      return new PacketCopyFile(stored, false);
     }
     byte[] content = Arrays.copyOf(stored, length);
     return new PacketCopyFile(

@@ -39,7 +39,7 @@ import org.offpay.protocol.WalletId;
  * unreachable shards, and reports a payment as absent only after it has read everything.
  */
 public final class PaymentSearch {
-  private static final Pattern SERIAL = Pattern.compile("[0-9]{1,15}");
+  private static final Pattern SERIAL = Pattern.compile("[0-9]{1,16}");
 
   /** Pages abbreviate an id with an ellipsis, which is copied along with it. */
   private static final Pattern ID_PREFIX = Pattern.compile("(\\p{XDigit}{8,64})(…|\\.{3})?");
@@ -74,7 +74,7 @@ public final class PaymentSearch {
    */
   public Match findPayment(WalletId wallet, String text) throws IOException {
     Matcher id = ID_PREFIX.matcher(text);
-    if (SERIAL.matcher(text).matches()) {
+    if (SERIAL.matcher(text).matches() && Long.parseLong(text) <= Validation.MAX_AMOUNT) {
       return findByDigits(wallet, text, id.matches());
     }
     if (id.matches()) {

@@ -8,6 +8,7 @@ import java.text.Normalizer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.offpay.admin.bank.BankSession;
 import org.offpay.api.Validation;
@@ -79,6 +80,11 @@ final class ReferenceSpellings {
         .stream()
         .map(match -> match.references().walletReference())
         .toList();
+  }
+
+  /** Returns the spelling that earlier imports sent, if it is another one. */
+  static Optional<String> findNormalForm(String reference) {
+    return listForms(reference).skip(1).findFirst();
   }
 
   private static Stream<Lookup> listSpellings(Lookup row) {

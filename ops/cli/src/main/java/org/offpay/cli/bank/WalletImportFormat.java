@@ -1,10 +1,14 @@
 package org.offpay.cli.bank;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.offpay.admin.bank.BankSession;
@@ -32,6 +36,10 @@ record WalletImportFormat(BankSession bank) implements ImportFormat<WalletImport
   private static final Column FORMER_WALLET = Column.optional("former_wallet");
 
   record NewWallet(Registration registration, long openingBalance) {}
+
+  private interface RowHandler {
+    List<RowOutcome> handleRows(List<NewWallet> rows) throws IOException;
+  }
 
   @Override
   public List<Column> getColumns() {
@@ -74,6 +82,66 @@ record WalletImportFormat(BankSession bank) implements ImportFormat<WalletImport
 
   @Override
   public List<RowOutcome> importRows(List<NewWallet> rows) throws IOException {
+    return resolveSpellings(rows, this::importResolvedRows);
+  }
+
+  @Override
+  public List<RowOutcome> predictOutcomes(List<NewWallet> rows) throws IOException {
+    return resolveSpellings(rows, this::predictResolvedRows);
+  }
+
+  /**
+   * A wallet's id depends on its reference's bytes, and a lost wallet may have either {@linkplain
+   * ReferenceSpellings spelling}. Only its former id tells which.
+   */
+  private List<RowOutcome> resolveSpellings(List<NewWallet> rows, RowHandler handler)
+      throws IOException {
+    if (rows.stream().allMatch(row -> findNormalForm(row).isEmpty())) {
+      return handler.handleRows(rows);
+    }
+    boolean isRecovering = RecoveryItems.isRecovering(bank);
+    List<Match> matches = lookUpWallets(rows);
+    List<NewWallet> resolvedRows = new ArrayList<>();
+    Map<Integer, RowOutcome> refusals = new TreeMap<>();
+    for (int index = 0; index < rows.size(); index++) {
+      NewWallet row = rows.get(index);
+      NewWallet normalized =
+          matches.get(index).found().result() == null ? findNormalForm(row).orElse(null) : null;
+      WalletId formerWallet = row.registration().formerWallet();
+      if (normalized != null && formerWallet == null && isRecovering) {
+        refusals.put(
+            index,
+            RowOutcome.ofRefusal(
+                ErrorCode.INVALID_REQUEST,
+                describeKey(row)
+                    + " is not in Unicode NFC, so a lost wallet may have either of two ids: add former_wallet, which is 'new' for a new wallet"));
+      } else {
+        boolean wasNormalized =
+            normalized != null
+                && formerWallet != null
+                && formerWallet.value() != 0
+                && predictRefusals(List.of(normalized.registration())).isEmpty();
+        resolvedRows.add(wasNormalized ? requireNonNull(normalized) : row);
+      }
+    }
+    List<RowOutcome> outcomes =
+        new ArrayList<>(resolvedRows.isEmpty() ? List.of() : handler.handleRows(resolvedRows));
+    refusals.forEach(outcomes::add);
+    return outcomes;
+  }
+
+  private static Optional<NewWallet> findNormalForm(NewWallet row) {
+    Registration original = row.registration();
+    return ReferenceSpellings.findNormalForm(original.externalReference())
+        .map(
+            reference ->
+                new NewWallet(
+                    new Registration(
+                        reference, original.displayName(), null, original.formerWallet()),
+                    row.openingBalance()));
+  }
+
+  private List<RowOutcome> importResolvedRows(List<NewWallet> rows) throws IOException {
     List<Match> matches = lookUpWallets(rows);
     List<Registration> registrations = createRegistrations(rows, matches);
     listOpeningBalances(rows, matches, registrations);
@@ -101,8 +169,7 @@ record WalletImportFormat(BankSession bank) implements ImportFormat<WalletImport
                 OPENING_BALANCE_REFERENCE));
   }
 
-  @Override
-  public List<RowOutcome> predictOutcomes(List<NewWallet> rows) throws IOException {
+  private List<RowOutcome> predictResolvedRows(List<NewWallet> rows) throws IOException {
     List<Match> matches = lookUpWallets(rows);
     // Only a restore or a former_wallet causes refusals that the matches do not show.
     boolean needsCheck =

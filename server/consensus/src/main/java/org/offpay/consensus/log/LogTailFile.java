@@ -6,6 +6,8 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.offpay.consensus.format.Disk;
 import org.offpay.consensus.format.Encoding;
 import org.offpay.consensus.format.EntryId;
@@ -25,17 +27,21 @@ public final class LogTailFile implements Closeable {
 
   private final FileChannel channel;
   private final Disk disk;
-  private volatile EntryId tail;
+  private volatile @Nullable EntryId tail;
 
   public LogTailFile(Path file, Disk disk) throws IOException {
     this.disk = disk;
+    if (Files.notExists(file)) {
+      // Atomically, so that an empty file is always a damaged one.
+      DurableFiles.write(file, Encoding.encodeChecksummed(EntryId.NONE::writeTo));
+    }
     tail = readTail(file);
     channel = FileIo.openOrCreate(file);
-    DurableFiles.syncParent(file);
   }
 
-  public EntryId getTail() {
-    return tail;
+  /** Is empty if the file is damaged, until the next {@link #setTail}. */
+  public Optional<EntryId> findTail() {
+    return Optional.ofNullable(tail);
   }
 
   /** Call it after the log has grown, and before it shrinks. The id is durable on return. */
@@ -51,15 +57,12 @@ public final class LogTailFile implements Closeable {
     channel.close();
   }
 
-  private static EntryId readTail(Path file) throws IOException {
-    if (Files.notExists(file) || Files.size(file) == 0) {
-      return EntryId.NONE;
-    }
+  private static @Nullable EntryId readTail(Path file) throws IOException {
     try {
       return Encoding.readChecksummed(file, EntryId::readFrom);
     } catch (CorruptStorageException e) {
-      logger.warn("Ignoring the saved tail of a log: {}", e.getMessage());
-      return EntryId.NONE;
+      logger.warn("The saved tail of a log is unknown: {}", e.getMessage());
+      return null;
     }
   }
 }

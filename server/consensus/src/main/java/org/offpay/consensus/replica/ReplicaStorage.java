@@ -190,11 +190,13 @@ public final class ReplicaStorage implements JRaftServiceFactory, Closeable {
   /** Describes the files as they were opened; valid until the Raft library starts. */
   MemberReport createReport() {
     EntryId tail = getDurableTail();
-    EntryId promisedTail = EntryId.max(votes.getPromisedTail(), tailFile.getTail());
+    EntryId promisedTail =
+        EntryId.max(votes.getPromisedTail(), tailFile.findTail().orElse(EntryId.NONE));
     boolean isSetAside =
         promisedTail.equals(EntryId.NONE)
             && Files.exists(context.options().directory().resolve(CORRUPT));
-    if (isSetAside || (log.hasLossMarker() && !record.hasStateAtStart())) {
+    boolean mayHaveLostEntries = log.hasLossMarker() || tailFile.findTail().isEmpty();
+    if (isSetAside || (mayHaveLostEntries && !record.hasStateAtStart())) {
       promisedTail = MemberReport.UNKNOWN_TAIL;
     }
     return new MemberReport(

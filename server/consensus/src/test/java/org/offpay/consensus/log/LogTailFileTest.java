@@ -24,7 +24,7 @@ class LogTailFileTest {
     }
 
     try (LogTailFile afterPowerLoss = new LogTailFile(syncedCopy, Disk.VOLATILE)) {
-      assertThat(afterPowerLoss.getTail()).isEqualTo(new EntryId(2, 2));
+      assertThat(afterPowerLoss.findTail()).contains(new EntryId(2, 2));
     }
   }
 }

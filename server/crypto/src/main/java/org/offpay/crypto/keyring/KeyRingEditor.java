@@ -116,14 +116,18 @@ public final class KeyRingEditor {
   /**
    * Activates a signing and a sealing key that no earlier cluster had. Phones seal to the highest
    * id, and tell the restored cluster's verdicts from older ones by the signing key.
+   *
+   * @param usedEntries keys whose ids are taken, even if this ring lacks them
    */
-  void rotateAfterRestore(long nowMillis) {
+  void rotateAfterRestore(long nowMillis, List<KeyEntry> usedEntries) {
     for (KeyKind kind : KeyKind.values()) {
       // The old cluster may have activated it, and no later rotation may take it for a new key.
       findKey(kind, KeyState.PUBLISHED).ifPresent(published -> activateKey(kind, nowMillis));
     }
     for (KeyKind kind : List.of(KeyKind.SIGNING, KeyKind.SEALING)) {
-      generateKey(kind, RESTORE_ID_INCREMENT);
+      int skippedCount =
+          Math.max(0, findHighestId(usedEntries, kind) - findHighestId(entries, kind));
+      generateKey(kind, skippedCount + RESTORE_ID_INCREMENT);
       activateKey(kind, nowMillis);
     }
   }
@@ -235,15 +239,18 @@ public final class KeyRingEditor {
 
   private void generateKey(KeyKind kind, int idIncrement) {
     Protocol.requireRange("key count", entries.size() + 1L, 1, KeyRing.MAX_KEY_COUNT);
-    int highestId =
-        entries.stream()
-            .filter(entry -> entry.kind() == kind)
-            .mapToInt(KeyEntry::id)
-            .max()
-            .orElse(0);
+    int highestId = findHighestId(entries, kind);
     Protocol.requireRange("key id", (long) highestId + idIncrement, 1, Short.MAX_VALUE);
     entries.add(new KeyEntry(kind, highestId + idIncrement, KeyState.PUBLISHED, 0));
     secrets.add(SecretBytes.generate(random));
+  }
+
+  private static int findHighestId(List<KeyEntry> entries, KeyKind kind) {
+    return entries.stream()
+        .filter(entry -> entry.kind() == kind)
+        .mapToInt(KeyEntry::id)
+        .max()
+        .orElse(0);
   }
 
   private void certifyKey(KeyPurpose purpose, KeyEntry entry, long nowMillis) {

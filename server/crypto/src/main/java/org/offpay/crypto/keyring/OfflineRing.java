@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.offpay.cluster.config.FileNames;
 import org.offpay.protocol.BankId;
@@ -36,24 +37,33 @@ public final class OfflineRing {
     KeyFiles.writeInitialRing(offlineDirectory, document);
   }
 
+  /** Returns the ring that {@link #saveRing} wrote. Releases before 0.5.0 kept no copy. */
+  public static Optional<KeyRingDocument> findRing(Path directory) {
+    return Files.exists(FileNames.getInitialDocumentFile(directory, KeyRingDocument.NAME))
+        ? Optional.of(KeyRingDocument.TYPE.readInitialValue(directory))
+        : Optional.empty();
+  }
+
   /**
    * Writes the offline directory and version 0 of the key ring of a restored cluster. The ring has
    * every earlier key, a new signing and sealing key, and the {@link RestoreEpoch}.
    *
    * @param savedRings the rings in the backup
+   * @param restoredRing that of an earlier restore of the backup, which this directory may lack
    * @param gatewayDirectories by gateway id
    * @param isRehearsal leaves this directory unchanged, since the old cluster goes on rotating keys
    */
   public KeyRing restoreBank(
       List<KeyRing> savedRings,
+      Optional<KeyRing> restoredRing,
       long restoredToMillis,
       long nowMillis,
       Path newOfflineDirectory,
       Map<Integer, Path> gatewayDirectories,
       boolean isRehearsal)
       throws IOException {
-    KeyRingEditor editor = mergeRings(savedRings);
-    editor.rotateAfterRestore(nowMillis);
+    KeyRingEditor editor = mergeRings(savedRings, restoredRing);
+    editor.rotateAfterRestore(nowMillis, restoredRing.map(KeyRing::entries).orElse(List.of()));
     // Another restore with this directory must not reuse the ids. It needs only its own epoch.
     if (!isRehearsal) {
       saveRing(offlineDirectory, new KeyRingDocument(editor.signRing()));
@@ -64,12 +74,17 @@ public final class OfflineRing {
   }
 
   /** Versions restart with each restore, but keys and statements are only ever added. */
-  private KeyRingEditor mergeRings(List<KeyRing> savedRings) {
+  private KeyRingEditor mergeRings(List<KeyRing> savedRings, Optional<KeyRing> restoredRing) {
     List<KeyRing> rings = new ArrayList<>(savedRings);
-    // Releases before 0.5.0 kept no copy.
-    if (Files.exists(FileNames.getInitialDocumentFile(offlineDirectory, KeyRingDocument.NAME))) {
-      rings.add(KeyRingDocument.TYPE.readInitialValue(offlineDirectory).decodeRing());
-    }
+    findRing(offlineDirectory).map(KeyRingDocument::decodeRing).ifPresent(rings::add);
+    // If it lacks a key, the bank went on without that restore, or has recorded a later state.
+    restoredRing
+        .filter(
+            restored ->
+                rings.stream()
+                    .map(OfflineRing::listStatements)
+                    .allMatch(listStatements(restored)::containsAll))
+        .ifPresent(rings::add);
     KeyRing latest =
         Collections.max(
             rings,

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,6 +34,7 @@ class KeyFilesTest {
         new OfflineRing(offline, ring.getBankId())
             .restoreBank(
                 List.of(ring),
+                Optional.empty(),
                 0,
                 0,
                 directory.resolve("new-offline"),

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -97,11 +98,29 @@ class OfflineRingTest {
   @Test
   void restoreBank_rehearsalAndThenALostRotation_usesTheBackupsRing() throws IOException {
     new OfflineRing(offline, backedUp.getBankId())
-        .restoreBank(List.of(backedUp), 5, 10, directory.resolve("rehearsal"), Map.of(), true);
+        .restoreBank(
+            List.of(backedUp),
+            Optional.empty(),
+            5,
+            10,
+            directory.resolve("rehearsal"),
+            Map.of(),
+            true);
 
     KeyRing restored = restoreBank(rotateSigningKey().decodeRing());
 
     assertThat(restored.getActiveKey(KeyKind.SIGNING).id()).isEqualTo(102);
+  }
+
+  @Test
+  void restoreBank_earlierRestoreLackedARevocation_keepsItAndReusesNoKeyId() throws IOException {
+    KeyRing earlier = restoreBank(backedUp);
+    OfflineRing.saveRing(offline, rotateSigningKey());
+
+    KeyRing restored = restoreBank(backedUp, Optional.of(earlier));
+
+    assertThat(restored.publicKeys().isRevoked(KeyPurpose.SIGNING, 1)).isTrue();
+    assertThat(restored.getActiveKey(KeyKind.SEALING).id()).isEqualTo(201);
   }
 
   private KeyRingEditor editRing() {
@@ -118,8 +137,18 @@ class OfflineRingTest {
   }
 
   private KeyRing restoreBank(KeyRing saved) throws IOException {
+    return restoreBank(saved, Optional.empty());
+  }
+
+  private KeyRing restoreBank(KeyRing saved, Optional<KeyRing> restoredRing) throws IOException {
     return new OfflineRing(offline, saved.getBankId())
         .restoreBank(
-            List.of(saved), 5, 10, directory.resolve("offline-" + restoreCount++), Map.of(), false);
+            List.of(saved),
+            restoredRing,
+            5,
+            10,
+            directory.resolve("offline-" + restoreCount++),
+            Map.of(),
+            false);
   }
 }

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.commons.io.FileUtils;
@@ -39,6 +40,10 @@ import org.offpay.client.BankCalls;
 import org.offpay.client.PublicCalls;
 import org.offpay.cluster.config.FileNames;
 import org.offpay.cluster.config.Topology;
+import org.offpay.crypto.keyring.KeyEntry;
+import org.offpay.crypto.keyring.KeyKind;
+import org.offpay.crypto.keyring.KeyRing;
+import org.offpay.crypto.keyring.OfflineRing;
 import org.offpay.io.FileIo;
 import org.offpay.ledger.api.command.RegisterWallet;
 import org.offpay.localcluster.LocalCluster;
@@ -220,6 +225,41 @@ class BackupFaultTest {
   }
 
   @Test
+  void importWallets_lostWalletWasRegisteredInNfc_needsAndKeepsItsFormerId() throws IOException {
+    BackupWriter.writeBackup(test.getCluster().getAdmin(), getBackup().path());
+    String wallet = test.getBank().createWallet("Caf\u00e9").id().toString();
+    test.restoreCluster(getBackup().path());
+    test.runCommand("bank", "policy", "--currency=EUR", "--minor-unit-digits=2");
+    String content = "external_reference,former_wallet\nCafe\u0301,%s\nother,\n";
+    Path file = Files.writeString(root.resolve("wallets.csv"), content.formatted(""));
+
+    assertThat(test.tryCommand("bank", "import-wallets", file.toString()).requireFailure())
+        .contains("line 2", "add former_wallet")
+        .doesNotContain("line 3");
+    Files.writeString(file, content.formatted(wallet));
+    test.runCommand("bank", "import-wallets", file.toString());
+
+    assertThat(test.runCommand("bank", "show", wallet)).contains("Caf");
+  }
+
+  @Test
+  void findPayment_serialOfARestoredLedger_showsThePayment() throws IOException {
+    BackupWriter.writeBackup(test.getCluster().getAdmin(), getBackup().path());
+    test.restoreCluster(getBackup().path());
+    SamplePayment payment = test.createPayer(0).createPayment(0, test.createWallet(0), 1);
+    test.settlePayment(payment);
+
+    assertThat(
+            test.runCommand(
+                "bank",
+                "payment",
+                payment.body().payer().toString(),
+                String.valueOf(payment.body().serial())))
+        .contains(payment.body().computeId().toString());
+    test.assertLedgerConsistent();
+  }
+
+  @Test
   void restore_rehearsedAndThenRunAsPrinted_settlesTheSpooledPayment() throws IOException {
     SampleWallet payee = test.createWallet(0);
     SamplePayment payment = test.createPayer(0).createPayment(0, payee, 100);
@@ -334,6 +374,29 @@ class BackupFaultTest {
   }
 
   @Test
+  void restore_againWithOutdatedOfflineDirectory_keepsTheFirstKeysAndReusesNoId()
+      throws IOException {
+    BackupWriter.writeBackup(test.getCluster().getAdmin(), getBackup().path());
+    List<KeyRing> rings = new ArrayList<>();
+    for (String name : List.of("first", "second")) {
+      Path offline = root.resolve(name + "-offline");
+      FileUtils.copyDirectory(
+          test.getCluster().getDirectory().getOfflineDirectory().toFile(), offline.toFile());
+      ClusterDirectory restored = new ClusterDirectory(root.resolve(name).resolve("cluster.json"));
+      new Restores(getBackup().path(), offline, List.of()).writeCluster(restored, LAYOUT);
+      rings.add(OfflineRing.findRing(restored.getOfflineDirectory()).orElseThrow().decodeRing());
+    }
+
+    assertThat(rings.get(1).entries())
+        .filteredOn(entry -> entry.kind() == KeyKind.SIGNING)
+        .extracting(KeyEntry::id)
+        .containsExactly(1, 101, 201);
+    assertThat(root.resolve("second/offline/restores.json"))
+        .content()
+        .containsPattern("(?s)serial_floor.*serial_floor");
+  }
+
+  @Test
   void create_nodeHasPacketCopies_savesThem() throws IOException {
     test.getCluster().killServer(ServerId.ofGateway(0));
     Path copies =
@@ -352,6 +415,8 @@ class BackupFaultTest {
     assertThat(verifyBackup().shardCount()).isEqualTo(SHARD_COUNT);
     stored[1] ^= 1;
     Files.write(saved, stored);
+    assertThatThrownBy(this::verifyBackup).hasMessageContaining(saved + " is damaged");
+    Files.write(saved, new byte[0]);
     assertThatThrownBy(this::verifyBackup).hasMessageContaining(saved + " is damaged");
   }
 

@@ -95,7 +95,9 @@ public record BackupRestorer(
       // The serial floor must not fall back with a slow local clock.
       long nowMillis = Math.max(System.currentTimeMillis(), content.restoredToMillis());
       List<KeyRing> rings = cluster.decodeRings(backup);
-      RestoreHistory earlier = RestoreHistory.readFrom(offlineDirectory);
+      RestoreRecords records = new RestoreRecords(backup);
+      RestoreHistory earlier =
+          RestoreHistory.readFrom(offlineDirectory).addRestores(records.readHistory());
       long savedFloor = cluster.getLedger(0).getSerialFloor();
       RestorePoint point =
           RestorePoint.create(nowMillis, options.gracePeriod())
@@ -125,6 +127,7 @@ public record BackupRestorer(
             (newOfflineDirectory, gateways) ->
                 offlineRing.restoreBank(
                     rings,
+                    records.findRing(),
                     content.restoredToMillis(),
                     nowMillis,
                     newOfflineDirectory,
@@ -135,6 +138,7 @@ public record BackupRestorer(
         restores.writeTo(staged.getDirectory().getOfflineDirectory());
         if (!options.isRehearsal()) {
           restores.writeTo(offlineDirectory);
+          records.copyFrom(offlineDirectory);
         }
         installReplicas(cluster, staged.getDirectory());
         installPacketCopies(staged.getDirectory());
@@ -255,7 +259,7 @@ public record BackupRestorer(
               .resolve(FileNames.DATA_DIRECTORY)
               .resolve(FileNames.PACKET_COPY_DIRECTORY);
       DurableFiles.createDirectories(copyDirectory);
-      PacketCopyFile file = PacketCopyFile.decode(saved.readFile(entry.name()));
+      PacketCopyFile file = PacketCopyFile.readFrom(saved.directory().resolve(entry.name()));
       if (!file.isIntact()) {
         LOGGER.warn(
             "{} is damaged: some pending payments settle only from an old spool or a phone",

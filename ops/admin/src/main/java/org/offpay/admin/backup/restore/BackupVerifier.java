@@ -44,6 +44,7 @@ public final class BackupVerifier {
     try (ReplayedCluster cluster = new ReplayedCluster(latest, workDirectory)) {
       BackupContent content = cluster.replayLogs(backup, Long.MAX_VALUE);
       cluster.decodeRings(backup);
+      new RestoreRecords(backup).verifyFiles();
       verifyPacketCopies(new PacketCopyExport(backup.getPacketCopyDirectory()));
       return content;
     }
@@ -51,7 +52,7 @@ public final class BackupVerifier {
 
   private static void verifyPacketCopies(PacketCopyExport saved) throws IOException {
     for (PacketCopyListing.Entry entry : saved.listFiles().files()) {
-      if (!PacketCopyFile.decode(saved.readFile(entry.name())).isIntact()) {
+      if (!PacketCopyFile.readFrom(saved.directory().resolve(entry.name())).isIntact()) {
         throw new IOException(
             saved.directory().resolve(entry.name())
                 + " is damaged, so a restore would lack pending payments: delete it, and a follower saves it again if a node still has it");

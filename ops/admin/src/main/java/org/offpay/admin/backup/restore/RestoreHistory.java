@@ -43,6 +43,11 @@ record RestoreHistory(List<Restore> restores) {
     return new RestoreHistory(Stream.concat(restores.stream(), Stream.of(restore)).toList());
   }
 
+  RestoreHistory addRestores(RestoreHistory other) {
+    return new RestoreHistory(
+        Stream.concat(restores.stream(), other.restores.stream()).distinct().toList());
+  }
+
   /** Returns 0 without a restore. */
   long findMaxSerialFloor() {
     return restores.stream().mapToLong(Restore::serialFloor).max().orElse(0);
