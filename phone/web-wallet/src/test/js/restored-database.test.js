@@ -326,3 +326,30 @@ test("synchronizeWallet_restoredBankWithAnEarlierDate_replacesTheDenyList", asyn
 
   await publishList(2, "0000000002");
 });
+
+test("synchronizeWallet_sentMergeAndStatusBeforeAPendingPayment_signsNothing", async () => {
+  const { simulation, payer, payee } = await startMarket();
+  simulation.network = LOST_WRITE_ANSWERS;
+  await assert.rejects(loadMoney(payer, 500));
+  simulation.network = RELIABLE_NETWORK;
+  await payRequest(payer, await requestPayment(payee, 200));
+  const allowance = requireValue((await payer.database.getAll("allowances"))[0]);
+  const { paymentId } = await runSale(payer, payee, 40);
+  await synchronizeWallet(payee);
+  await payer.commitChanges({}, (transaction) => [
+    transaction.objectStore("allowances").put(allowance),
+    transaction.objectStore("payments").delete(paymentId),
+  ]);
+  writeCounter(allowance);
+  simulation.network = createModifyingNetwork(({ results, status }, updates) => {
+    const usage = status?.usages[0];
+    if (results.length === 0 || !usage) return;
+    Object.assign(usage, { decidedCount: 1, unspentAmount: 960 });
+    delete updates.statement;
+  });
+
+  await synchronizeWallet(payer);
+
+  const records = await payer.database.getAll("payments");
+  assert.ok(records.every(({ direction }) => direction === "sent"));
+});

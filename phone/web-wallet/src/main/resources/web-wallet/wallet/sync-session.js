@@ -152,8 +152,11 @@ export class SyncSession {
     if (!request.section) return false;
     if (await this.#recordAnswer(response, updates)) return true;
     // The status may precede the packets. The balance follows them, and can show a forgotten payment.
+    if (packets.length === 0) return false;
+    // The escrow of an unanswered load would hide that payment.
+    if ((await store.requireSetting("account")).load?.state === "sent") return true;
     const held = await store.database.getAll("allowances");
-    return packets.length > 0 && (response.balance?.escrow ?? Infinity) < sumUnspentAmounts(held);
+    return (response.balance?.escrow ?? Infinity) < sumUnspentAmounts(held);
   }
 
   /** @param {SyncResponse} response */

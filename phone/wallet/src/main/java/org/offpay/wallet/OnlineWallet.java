@@ -284,8 +284,8 @@ public final class OnlineWallet {
       recovery.handleRefusal(e);
       throw e;
     }
-    SyncResult.ResumedWrite resumedWrite = writes.resumeUnansweredWrite();
-    if (resumedWrite == SyncResult.ResumedWrite.COMPLETED) {
+    SyncResult.ResumedWrite resumedWrite = writes.resumeAllWrites();
+    if (resumedWrite != SyncResult.ResumedWrite.NONE) {
       // A load may have signed unloads, and a copy of this wallet may have used its allowance.
       exchangeEverything(carrier, changed).requireAnswer();
     }

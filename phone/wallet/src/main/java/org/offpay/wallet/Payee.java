@@ -180,10 +180,8 @@ final class Payee {
         || Schema.LOST_REFUNDS
             .scanAll(rows)
             .anyMatch(refund -> refund.paymentId().equals(record.computeId()))
-        || Schema.UNANSWERED_WRITE
-            .find(rows)
-            .filter(write -> write.isRefundOf(record.computeId()))
-            .isPresent();
+        || WriteSender.listUnansweredWrites(rows).stream()
+            .anyMatch(write -> write.isRefundOf(record.computeId()));
   }
 
   private PaymentRecord createRecord(SignedPayment payment) {

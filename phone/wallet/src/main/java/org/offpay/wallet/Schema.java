@@ -102,6 +102,10 @@ final class Schema {
       new WalletTable<>(
           27, key -> key.getBytes(UTF_8), UnreportedAnswer::encode, UnreportedAnswer::readFrom);
 
+  // Unanswered like UNANSWERED_WRITE, which they have left because a shard was unavailable.
+  static final WalletTable<BankWrite, BankWrite> DEFERRED_REFUNDS =
+      new WalletTable<>(42, BankWrite::encodeIdentity, BankWrite::encode, BankWrite::readFrom);
+
   static final WalletTable<AllowanceId, TicketBooks.StoredBook> TICKET_BOOKS =
       new WalletTable<>(
           64,

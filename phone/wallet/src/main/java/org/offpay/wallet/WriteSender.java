@@ -3,6 +3,8 @@ package org.offpay.wallet;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -30,8 +32,11 @@ record WriteSender(
   /** Returns the answer if {@code request} repeats a write whose caller has not had its answer. */
   <R> Optional<R> tryRepeat(Object request, Class<R> answerType) throws IOException {
     // In this order, because a concurrent synchronization turns the first into the second.
-    Optional<BankWrite> unanswered = findUnansweredWrite();
-    if (unanswered.isPresent() && unanswered.get().operation().matchesRequest(request)) {
+    Optional<BankWrite> unanswered =
+        readUnansweredWrites().stream()
+            .filter(write -> write.operation().matchesRequest(request))
+            .findFirst();
+    if (unanswered.isPresent()) {
       requireSameTerms(unanswered.get(), request);
       return Optional.of(answerType.cast(sendWrite(unanswered.get())));
     }
@@ -104,16 +109,54 @@ record WriteSender(
         .isPresent();
   }
 
+  /** Makes room for another write. A refund that needs an unavailable shard is deferred. */
   SyncResult.ResumedWrite resumeUnansweredWrite() throws IOException {
     Optional<BankWrite> unanswered = findUnansweredWrite();
     if (!unanswered.isPresent()) {
       return SyncResult.ResumedWrite.NONE;
     }
+    BankWrite write = unanswered.get();
     try {
-      sendWrite(unanswered.get());
+      return resumeWrite(write);
+    } catch (ApiException e) {
+      if (!write.operation().hasId() || !e.hasCode(ErrorCode.UNAVAILABLE)) {
+        throw e;
+      }
+      device.updateStore(
+          rows -> {
+            if (deleteUnansweredWrite(rows, write)) {
+              Schema.DEFERRED_REFUNDS.put(rows, write, write);
+            }
+          });
+      return SyncResult.ResumedWrite.NONE;
+    }
+  }
+
+  /** Also resumes the deferred refunds. The result is {@code REFUSED} if any write is. */
+  SyncResult.ResumedWrite resumeAllWrites() throws IOException {
+    SyncResult.ResumedWrite result = SyncResult.ResumedWrite.NONE;
+    for (BankWrite write : readUnansweredWrites()) {
+      SyncResult.ResumedWrite next = resumeWrite(write);
+      if (result != SyncResult.ResumedWrite.REFUSED) {
+        result = next;
+      }
+    }
+    return result;
+  }
+
+  static List<BankWrite> listUnansweredWrites(StoreTransaction rows) {
+    List<BankWrite> writes = new ArrayList<>();
+    Schema.UNANSWERED_WRITE.find(rows).ifPresent(writes::add);
+    Schema.DEFERRED_REFUNDS.scanAll(rows).forEach(writes::add);
+    return writes;
+  }
+
+  private SyncResult.ResumedWrite resumeWrite(BankWrite write) throws IOException {
+    try {
+      sendWrite(write);
       return SyncResult.ResumedWrite.COMPLETED;
     } catch (ApiException e) {
-      if (!isDefiniteRefusal(unanswered.get().operation(), e)) {
+      if (!isDefiniteRefusal(write.operation(), e)) {
         throw e;
       }
       return SyncResult.ResumedWrite.REFUSED;
@@ -243,9 +286,8 @@ record WriteSender(
             rows -> {
               // If another process finished it, storing the allowance again would reset its
               // serials.
-              boolean isUnanswered = Schema.UNANSWERED_WRITE.find(rows).equals(Optional.of(write));
+              boolean isUnanswered = deleteUnansweredWrite(rows, write);
               if (isUnanswered) {
-                Schema.UNANSWERED_WRITE.delete(rows);
                 storeAnswer.accept(rows);
               }
               return isUnanswered;
@@ -304,14 +346,35 @@ record WriteSender(
         .findFirst();
   }
 
-  /** A restored store must not send a load whose allowance it would then discard. */
+  /** Returns whether {@code write} was unanswered. */
+  private static boolean deleteUnansweredWrite(StoreTransaction rows, BankWrite write) {
+    if (Schema.UNANSWERED_WRITE.find(rows).equals(Optional.of(write))) {
+      Schema.UNANSWERED_WRITE.delete(rows);
+      return true;
+    }
+    boolean isDeferred = Schema.DEFERRED_REFUNDS.find(rows, write).isPresent();
+    if (isDeferred) {
+      Schema.DEFERRED_REFUNDS.delete(rows, write);
+    }
+    return isDeferred;
+  }
+
   private Optional<BankWrite> findUnansweredWrite() {
+    return readAfterRestoreCheck(Schema.UNANSWERED_WRITE::find);
+  }
+
+  private List<BankWrite> readUnansweredWrites() {
+    return readAfterRestoreCheck(WriteSender::listUnansweredWrites);
+  }
+
+  /** A restored store must not send a load whose allowance it would then discard. */
+  private <T> T readAfterRestoreCheck(Function<StoreTransaction, T> reader) {
     return device
         .store()
         .runTransaction(
             rows -> {
               new RestoreGuard(device).stopSpendingIfRestored(rows);
-              return Schema.UNANSWERED_WRITE.find(rows);
+              return reader.apply(rows);
             });
   }
 }

@@ -162,7 +162,13 @@ final class TestLedger {
   /** As in the recovery period of a restored ledger. */
   volatile boolean keepsRefundsOpen;
 
+  /** Fails each refund as a gateway does while the payer's shard is down. */
+  volatile boolean areRefundsUnavailable;
+
   synchronized RefundResult refundPayment(WalletId payee, RefundRequest request) {
+    if (areRefundsUnavailable) {
+      throw new ApiException(ErrorCode.UNAVAILABLE, "the payer's shard is down");
+    }
     PaymentId id = request.paymentId();
     Payment payment = settledPayments.get(id);
     if (payment == null || !payment.payee().wallet().equals(payee)) {
