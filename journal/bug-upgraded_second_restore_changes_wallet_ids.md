@@ -10,7 +10,7 @@ of 8 lost wallets other ids.
 **Fix.** Either count may have applied, since 0.6.0 used added shards at once. The restore marks the ids as unknown, and registrations need
 `former_wallet`.
 
-**Test.** `RestoreTest.hasAmbiguousWalletIds_recoveryWithoutHomeShardCount_*`, which fails without the fix. The script failed before and
-passes.
+**Test.** `RestoreTest.hasAmbiguousWalletIds_recoveryWithoutHomeShardCount_*`, which fails without the fix. The script now stops at that refusal.
+A version that then sends `former_wallet` keeps all eight ids and balances.
 
 **Cost.** Registrations need `former_wallet` during that recovery period.
