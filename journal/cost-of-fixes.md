@@ -38,3 +38,17 @@ The same workload. All runs passed, those of 26ab5880 with no exemption used.
 | Longest upload, ms | 3,846, 3,688, 4,178 | 3,770, 3,711, 3,760 |
 
 The medians rose by 3% for gateway CPU, 9% for node CPU and 10% for the median upload. The p99 did not change.
+
+## Twelve nodes and thirty gateways
+
+The same rates and wallets, with all 42 servers on that machine. A node was killed at 8 s, one paused at 18 s and a gateway killed at 27 s, each for 5 s.
+All runs passed, those of 4186fb5b with no exemption used.
+
+| | 0.6.0 | 4186fb5b |
+|---|--:|--:|
+| Gateway CPU, s | 170, 163, 159 | 184, 184, 183 |
+| Node CPU, s | 126, 112, 110 | 129, 125, 122 |
+| Upload p99, ms | 531, 568, 538 | 639, 624, 736 |
+| Longest upload, ms | 1,591, 2,564, 3,451 | 4,215, 3,547, 3,703 |
+
+The medians rose by 13% for gateway CPU, 12% for node CPU and 19% for p99.
