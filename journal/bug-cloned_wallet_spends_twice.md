@@ -51,7 +51,7 @@ For the sellers, the bank keeps [each proof](bug-ninth_fraud_leaves_no_proof.md)
 **Test.** The expected failure `cloned_wallet_spends_twice` in `tools/known-issues`. `UnloadingTest.onlineCall_restoredWithItsCounterAndADeclinedPayment_*` and
 `synchronizeWallet_restoredWithItsCounterAndADeclinedPayment_*` in `restored-database.test.js` failed without the last row. `RestoredStoreTest` and the rest of
 `restored-database.test.js` failed without the four repairs, and their cases `*_declineOffsetsAPaymentOfAReleasedAllowance_*` and `*AndUnavailableStatement_*` without the last two.
-`WebWalletUnitTestsTest` runs the JavaScript ones in Chromium.
+`WebWalletUnitTestsTest` runs the JavaScript ones in Chromium, where those of the last row, the four repairs and the two cases failed too.
 
 **Cost.** While a declined payment can still settle, a Java wallet's load or unload makes one more request. If any shard is down, it lasts for one timeout of the gateway. At first it was retried, and
 a load took 16 s, or 15 s with a retry timeout of 1 s (`declined_payment_blocks_load_in_outage`, from the same model; `RestoredStoreTest` now counts the requests).

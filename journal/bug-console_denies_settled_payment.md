@@ -12,6 +12,6 @@ compensated payment under the guarantee wallet, on a healthy cluster.
 **Fix.** Such a match is "cannot tell" if the search has gaps. A compensation that the wallet paid is looked up among its
 recipient's rejected payments. `offpay bank payment` uses the same search.
 
-**Test.** `ConsoleOutageTest`, and `checkDoubleSpend` in `ConsoleTest`.
+**Test.** `ConsoleOutageTest`, and `checkDoubleSpend` in `ConsoleTest`. Each failed with its part of the fix removed.
 
 **Cost.** One more list is read for a look-up under the wallet that paid a compensation.

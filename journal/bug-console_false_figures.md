@@ -21,5 +21,6 @@ slower than every bucket, so a bound that it shows is true. It cannot time a rec
 
 **Test.** `ConsoleTest`: `checkFailures`, and `console_manyLoadsThenARevokedCertificate_showsTheLiveAllowanceAndNoFalseOutage`.
 `SettlementTest.readPaymentCounts_*`, `TrafficCountersTest`, and the latency in `ConsoleOutageTest`. The unconfirmed currency has no test.
+In Chromium, `checkFailures` failed without the marks of partial sums, and the revoked certificate's test without the unknown leader.
 
 **Cost.** Three rows in entry format 5, one written for each unload and fraud, and a query of each shard every 2 s while a console runs.

@@ -11,6 +11,6 @@
 **Fix.** It reads all pages, for at most 30 s, and shows those with escrow, then the newest 100 others. A fully spent one reads
 "Spent".
 
-**Test.** `ConsoleTest.console_manyLoadsThenARevokedCertificate_showsTheLiveAllowanceAndNoFalseOutage`.
+**Test.** `ConsoleTest.console_manyLoadsThenARevokedCertificate_showsTheLiveAllowanceAndNoFalseOutage`, which fails if only the first page is read.
 
 **Cost.** One request for each 100 allowances.

@@ -18,6 +18,7 @@ cannot refund before a message from her phone arrives, and never if that phone i
 | That phone is a till that may not refund | It [reports the payment](bug-web_owner_counts_cancelled_till_sale.md), and the owner's phone shows it. |
 
 A phone that synchronizes before the settlement does not report its decline in advance. P2 would still require the settlement, and the refund follows at its next synchronization.
+The proof does not cover that delay: a ledger that stored a refund ahead of its payment could end it. That was not built.
 
 **Test.** The expected failure `declined_payment_settles` in `tools/known-issues`, which passes if the seller synchronizes. Both wallets run the refunds in `phone/wallet-scenarios.txt`.
 

@@ -26,6 +26,7 @@ bank has seen more under a replaced one than they have, and neither spend nor un
   spending them and signs nothing (`*_restoredMergeWhoseAllowanceHasPaid_*`, which failed in both wallets before). The declined payment that hid the restore is [another fix](bug-cloned_wallet_spends_twice.md).
 
 **Test.** The scenario "a resumed load does not reload what was spent in between". The reproduction took 40500 before, and takes 500.
+`WebWalletUnitTestsTest` runs the JavaScript tests in Chromium, where those of each repair failed on the code before it.
 
 **Cost.** One serial of the new allowance. An allowance for a single payment keeps the excess.
 

@@ -17,6 +17,6 @@ restore's grace period, or whether an unconfirmed unload has arrived, and now sa
 **Test.** `WebWalletScreensTest.notices_afterTheirCauseHasEnded_areWithdrawn` and
 `home_afterExpiryAndDeadline_explainsEachAmount`, `WebWalletRestoreTest`, and
 `WebWalletFaultTest.wallet_afterKeyRevocationAndReenrolment_spendsOnlyWhatIsSafe`. The reworded texts of the limit, the unload and
-the grace period have no test.
+the grace period have no test. We removed five of the fixes, and a test failed at the assertion for each: the load's notice, the passed date, the connection error, the lost load and the revoked key.
 
 **Cost.** The optional field `mayBeLost`.

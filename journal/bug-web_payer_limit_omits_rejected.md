@@ -11,6 +11,6 @@ declined it.
 
 **Fix.** It also sums rejected ones, as the Java wallet does.
 
-**Test.** `WebWalletResultsTest.rejection_afterTheScan_replacesAcceptedAndCountsTowardsTheLimit`.
+**Test.** `WebWalletResultsTest.rejection_afterTheScan_replacesAcceptedAndCountsTowardsTheLimit`, which fails in Chromium if the sum omits rejected payments.
 
 **Cost.** A rejected payment occupies the limit for as long as the phone keeps it.
