@@ -17,6 +17,7 @@ Timing the reads themselves ends both, but an independent model then found `slow
 
 **Cost.** Two clock readings and two map operations for each read, and for each row of a scan. Not measured.
 
-**Limit.** A leader whose reads take less than 0.2 s stays, even if the others are faster.
+**Limit.** A leader whose reads take less than 0.2 s stays, even if the others are faster. So does one whose slow reads are over 0.1 s apart, but a gap means that no lookup is queued: with reads of 1 s and gaps of 0.3 s,
+20 new payments each settled within 0.1 s.
 
 **Checked by mutation.** All three cases of `ReadWatchdogTest` fail with the timeout of a read, the end of a run at a gap and the hold of a minute taken out.

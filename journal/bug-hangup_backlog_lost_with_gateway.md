@@ -18,9 +18,11 @@ A starting gateway holds expiry for the copies that it finds first, by their ids
 |---|---|
 | A gateway was killed with 24,000 waiting packets. The other, just restarted, decided some after 40 s, while it accepted new hang-ups. | Another gateway's packets count toward closing new connections. They, and a backlog of 5 s, get 7/8 of the workers. |
 | In the simulation, the eight files in replay took turns and ended together, and the workers then lacked replays for seconds | An urgent backlog is replayed file by file |
+| Copies were made seconds late. The probable cause was the spool's one thread, which wrote 20,000 refused packets a second. | `refused` has a thread of its own |
 
 **Tests.** Each failed with its part of the fix taken out: `FlowControlSimulationTest.overload_gatewayDiesWithBacklogOfHangUps_*` (0 of 4,000 settled),
-`overload_burstOfHangUpsNeeds16Seconds_*` and `CopyReplayerTest.holdsExpiry_backlogIsCopiedContinuously_*`. `PacketCopyServiceTest` covers the node.
+`overload_burstOfHangUpsNeeds16Seconds_*` and `CopyReplayerTest.holdsExpiry_backlogIsCopiedContinuously_*`. So did `SpoolTest.appendPackets_refusedPartitionIsBusy_*`.
+`PacketCopyServiceTest` covers the node.
 
 **Cost.** Under overload, up to 16 MiB for each gateway on the nodes, and about four calls with an fsync a second. While a backlog is urgent, connected phones get an eighth of the
 workers instead of half. A gateway that misses its renewals for 3 s has its hang-ups verified twice.

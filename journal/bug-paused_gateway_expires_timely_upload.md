@@ -17,3 +17,15 @@ the pipeline ignores the estimator. The finder's script failed before and passes
 
 **Cost.** A late packet that arrives during such a pause settles from its escrow, because the gateway reads the same bytes in both cases.
 Both checkers gained the excuse `gateway_pause` for exactly that, and count it.
+
+## Reading took longer than 0.5 s
+
+`paused_gateway_burst_expires`. An independent model sent 3,000 uploads of 100 packets during the pause, and about 6,000 of 15,000 payments expired.
+
+**Fix.** The backdating now lasts until each event loop has polled its sockets often enough for the longest upload, and has run the handlers that it had deferred. An upload that began
+to wait for the budget in that time keeps the early date. Waiting for an idle loop was rejected on paper, because an overload would then admit late payments without end.
+
+**Tests.** `ArrivalTimeEstimatorTest.findEarliestArrivalNanos_readingTakesLongAfterPause_*` and `UploadHandlerTest.probeInput_*` failed with the probe ignored or emptied. The finder's script now
+settles all 15,000.
+
+**Cost.** Late payments settle for as long as that reading takes, at most a minute.

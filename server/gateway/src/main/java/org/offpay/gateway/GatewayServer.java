@@ -195,6 +195,7 @@ public final class GatewayServer implements AutoCloseable {
         addResource(
             new PublicPort(
                 listeners, config.publicListenAddress(), sync, publicRoutes, budget, registry));
+    pipeline.setInputProbe(publicPort::probeInput);
     pipeline.setUnreadTimeSource(publicPort.getHttpsListener()::getMaxUnreadNanos);
     publicPort.getHttpsListener().refuseConnectionsWhile(pipeline::isBacklogFull);
     BackgroundWarmUp warmUp =

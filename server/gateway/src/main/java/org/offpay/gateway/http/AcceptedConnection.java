@@ -369,6 +369,7 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
 
   private void clearAdmissionTimer() {
     if (admissionTimer != null) {
+      pipeliningTimer.recordAdmission(admissionTimer.getWaitNanos());
       table.getMetrics().delayedUploads.remove(admissionTimer);
       admissionTimer = null;
     }

@@ -14,6 +14,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.DoublePredicate;
@@ -124,6 +125,12 @@ public final class HttpListener implements AutoCloseable {
             metrics.pipeliningTimers.stream().mapToLong(PipeliningTimer::getWaitNanos))
         .max()
         .orElse(0);
+  }
+
+  /** See {@link ConnectionWorker#probeInput}. */
+  public CompletableFuture<Void> probeInput() {
+    return CompletableFuture.allOf(
+        workers.stream().map(ConnectionWorker::probeInput).toArray(CompletableFuture<?>[]::new));
   }
 
   int getConnectionCount() {

@@ -11,7 +11,7 @@ import java.util.function.BooleanSupplier;
  * event loop, except for {@link #getWaitNanos}.
  */
 final class PipeliningTimer {
-  /** A client that pipelines without a pause delays expiry by no more than this. */
+  /** A client that pipelines without a pause delays expiry by this and one wait for the budget. */
   private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   /** The event loop reads what has waited in a socket within this time. */
@@ -23,6 +23,7 @@ final class PipeliningTimer {
   private final Set<PipeliningTimer> runningTimers;
   private final BooleanSupplier hasWaitingInput;
   private volatile long startNanos;
+  private volatile long maxAdmissionNanos;
   private volatile boolean isRunning;
   private long drainEndNanos;
   private boolean isCheckScheduled;
@@ -38,13 +39,16 @@ final class PipeliningTimer {
   }
 
   long getWaitNanos() {
-    return isRunning ? Math.min(MAX_WAIT_NANOS, System.nanoTime() - startNanos) : 0;
+    return isRunning
+        ? Math.min(MAX_WAIT_NANOS + maxAdmissionNanos, System.nanoTime() - startNanos)
+        : 0;
   }
 
   void recordWaitingInput() {
     if (!isRunning) {
       startNanos = System.nanoTime();
       drainEndNanos = startNanos;
+      maxAdmissionNanos = 0;
       isRunning = true;
       runningTimers.add(this);
       scheduleCheck();
@@ -54,6 +58,12 @@ final class PipeliningTimer {
   /** Notes that reading resumes after a stop, so the socket may hold input that is as old. */
   void recordResumption() {
     drainEndNanos = System.nanoTime() + DRAIN_NANOS;
+  }
+
+  /** Notes that an earlier request has waited {@code waitNanos} for the byte budget. */
+  void recordAdmission(long waitNanos) {
+    long previousNanos = maxAdmissionNanos;
+    maxAdmissionNanos = Math.max(previousNanos, waitNanos);
   }
 
   void stopIfCaughtUp() {

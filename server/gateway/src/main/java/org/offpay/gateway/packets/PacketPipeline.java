@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.offpay.gateway.budget.ByteBudget;
@@ -52,6 +53,9 @@ public final class PacketPipeline implements AutoCloseable {
 
   /** Refused packets wait for as long as an overload lasts, which must not hold expiry. */
   static final long MAX_REFUSED_HOLD_NANOS = TimeUnit.MINUTES.toNanos(4);
+
+  /** Checks this far apart show that uploads arrive faster than the scheduler can refuse them. */
+  private static final long MAX_CHECK_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
   private static final long DISCARD_LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long TYPICAL_UPLOAD_BYTES = 32 << 10;
@@ -109,6 +113,7 @@ public final class PacketPipeline implements AutoCloseable {
 
   private volatile LongSupplier maxUnreadNanos = () -> 0;
   private volatile long lastOverloadNanos;
+  private volatile long lastCheckNanos;
   private volatile double backlogRatio;
   private volatile boolean isBudgetFull;
   private volatile boolean isStopping;
@@ -146,7 +151,7 @@ public final class PacketPipeline implements AutoCloseable {
             confirmer,
             shardTimes,
             metrics,
-            () -> lastOverloadNanos = scheduler.getNowNanos());
+            this::recordOverload);
     arrivalTimes = new ArrivalTimeEstimator(scheduler.getNowNanos());
     retrySchedule = new RetryAfterScheduler(scheduler.getNowNanos());
     reporter = new BacklogReporter(gatewayId, client, shardTimes, this::findOldestReceivedAtNanos);
@@ -177,7 +182,8 @@ public final class PacketPipeline implements AutoCloseable {
               this,
               uploadedPackets,
               sender,
-              findArrivalNanos(sender.getUnreadNanos(), scheduler.getNowNanos()));
+              arrivalTimes.findEarliestArrivalNanos(
+                  scheduler.getNowNanos(), sender.getUnreadNanos()));
       uploads.add(upload);
     }
     if (isStopping) {
@@ -194,6 +200,11 @@ public final class PacketPipeline implements AutoCloseable {
     maxUnreadNanos = source;
   }
 
+  /** See {@link ArrivalTimeEstimator#inputProbe}. */
+  public void setInputProbe(Supplier<CompletableFuture<?>> probe) {
+    arrivalTimes.inputProbe = probe;
+  }
+
   /**
    * Returns whether the gateway must accept no connection. A client that disconnects cannot be
    * refused, so only this bounds the packets that the gateway has to settle for such clients.
@@ -205,6 +216,18 @@ public final class PacketPipeline implements AutoCloseable {
   /** Like {@link #isBacklogFull()}, but counts only {@code share} of those packets. */
   public boolean isBacklogFull(double share) {
     return isBudgetFull || share * backlogRatio > 1;
+  }
+
+  /**
+   * Returns whether datagrams must be refused without entering the pipeline, because an overload
+   * delays the answers and the spooling of the uploads in it. A pause of the process does not
+   * count.
+   */
+  public boolean isLagging() {
+    long nowNanos = scheduler.getNowNanos();
+    return isOverloaded()
+        && nowNanos - lastCheckNanos > MAX_CHECK_GAP_NANOS
+        && !arrivalTimes.isDraining(nowNanos);
   }
 
   /** Returns the {@code Retry-After}, in seconds, of an upload that got no lease. */
@@ -303,14 +326,25 @@ public final class PacketPipeline implements AutoCloseable {
     return completion;
   }
 
+  private void recordOverload() {
+    long nowNanos = scheduler.getNowNanos();
+    lastOverloadNanos = nowNanos;
+    arrivalTimes.recordOverload(nowNanos);
+  }
+
   private void checkTimeouts() {
+    lastCheckNanos = scheduler.getNowNanos();
     arrivalTimes.findEarliestArrivalNanos(scheduler.getNowNanos());
     packets.refuseOverdueTasks();
     boolean wasClosing = isClosing;
     // A failover soon gives its shard's packets a verdict or pending, which is worth the wait.
     boolean skipsStragglers = !client.isFailingOver();
     List<Upload> current = copyUploads();
-    current.forEach(upload -> upload.updateState(skipsStragglers));
+    for (Upload upload : current) {
+      if (!upload.awaitsOnlyAppends()) {
+        upload.updateState(skipsStragglers);
+      }
+    }
     if (wasClosing) {
       volatilePacketCount = current.stream().mapToLong(Upload::countVolatilePackets).sum();
     }
@@ -414,13 +448,9 @@ public final class PacketPipeline implements AutoCloseable {
     return copies.holdsExpiry(shard) ? nowNanos - Spool.UNKNOWN_AGE_NANOS : spooledNanos;
   }
 
-  private long findArrivalNanos(long unreadNanos, long nowNanos) {
-    return nowNanos
-        - Math.max(unreadNanos, nowNanos - arrivalTimes.findEarliestArrivalNanos(nowNanos));
-  }
-
   private synchronized long computeUploadHoldNanos(int shard, long nowNanos) {
-    long holdNanos = nowNanos - findArrivalNanos(maxUnreadNanos.getAsLong(), nowNanos);
+    long holdNanos =
+        nowNanos - arrivalTimes.findEarliestArrivalNanos(nowNanos, maxUnreadNanos.getAsLong());
     for (Upload upload : uploads) {
       long ageNanos = nowNanos - upload.submission.receivedAtNanos;
       if (ageNanos > holdNanos) {

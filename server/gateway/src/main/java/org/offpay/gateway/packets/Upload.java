@@ -149,6 +149,11 @@ final class Upload {
     }
   }
 
+  /** Returns whether no update is due before the one that follows each append. */
+  boolean awaitsOnlyAppends() {
+    return runningAppendCount > 0 && volatilePartitions != null;
+  }
+
   /** Returns for how long this upload may hold back the expiry of {@code shard}. */
   long getMaxHoldNanos(int shard) {
     if (volatilePartitions == null || volatilePartitions.contains(new Partition(shard))) {

@@ -22,7 +22,9 @@ import org.offpay.transport.Service;
  * other gateways replay it only if this one fails. Confined to the spool's thread.
  */
 public final class BacklogCopier {
-  /** Packets that are decided within one interval are not copied. */
+  /** Without an overload, hang-ups are decided sooner, and need no copy. */
+  private static final long MIN_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private static final long TIMEOUT_MILLIS = 3_000;
@@ -50,7 +52,6 @@ public final class BacklogCopier {
   private final NodeCopies nodes;
   private final Map<SpoolFile, Prefix> copiedPrefixes = new HashMap<>();
   private final List<Copy> copies = new ArrayList<>();
-  private Set<SpoolFile> previousFiles = Set.of();
   private long unacknowledgedBytes;
   private int targetNodeId = NO_NODE;
   private int failedNodeId = NO_NODE;
@@ -71,8 +72,9 @@ public final class BacklogCopier {
     Set<SpoolFile> currentFiles = new HashSet<>(files);
     copiedPrefixes.keySet().retainAll(currentFiles);
     renewCopies(currentFiles);
-    storeCopies(files.stream().filter(previousFiles::contains).toList());
-    previousFiles = currentFiles;
+    long nowNanos = spool.scheduler.getNowNanos();
+    storeCopies(
+        files.stream().filter(file -> nowNanos - file.receivedAtNanos >= MIN_AGE_NANOS).toList());
     spool.scheduler.scheduleTask(this::updateCopies, INTERVAL_NANOS);
   }
 

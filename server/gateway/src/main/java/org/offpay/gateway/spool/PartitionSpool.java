@@ -17,12 +17,13 @@ import org.offpay.gateway.budget.ByteBudget;
 import org.offpay.gateway.budget.WorkClass;
 import org.offpay.protocol.PacketDigest;
 import org.offpay.transport.Futures;
+import org.offpay.transport.Scheduler;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * One partition of a spool. It commits appends in groups, and replays its oldest files while what
- * they wait for is available. All I/O runs on the spool's thread, outside the lock.
+ * they wait for is available. All I/O runs on its scheduler, outside the lock.
  */
 final class PartitionSpool {
   private static final Logger logger = LoggerFactory.getLogger(PartitionSpool.class);
@@ -62,6 +63,7 @@ final class PartitionSpool {
 
   private final Partition partition;
   private final Spool spool;
+  private final Scheduler scheduler;
 
   // Guarded by this.
   private final List<SpoolFile> files = new ArrayList<>();
@@ -71,7 +73,7 @@ final class PartitionSpool {
   private long unwrittenBytes;
   private long fileBytes;
 
-  // Confined to the spool's thread.
+  // Confined to the scheduler.
   private final Map<SpoolFile, ByteBudget.Lease> replayingFiles = new HashMap<>();
 
   /** When recently written packets were received, so that later copies take no space. */
@@ -84,6 +86,7 @@ final class PartitionSpool {
   PartitionSpool(Partition partition, Spool spool) {
     this.partition = partition;
     this.spool = spool;
+    scheduler = spool.getScheduler(partition);
   }
 
   /** The caller accounts for the memory of {@code packets} until the result. */
@@ -98,7 +101,7 @@ final class PartitionSpool {
       groupResult =
           new CompletableFuture<Boolean>()
               .completeOnTimeout(false, WRITE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-      spool.scheduler.scheduleTask(this::commitGroup, GROUP_COMMIT_NANOS);
+      scheduler.scheduleTask(this::commitGroup, GROUP_COMMIT_NANOS);
     }
     group.add(new Append(packets, receivedAtNanos, minReceivedAtMillis));
     unwrittenBytes += SpoolCodec.countBytes(packets);
@@ -188,8 +191,7 @@ final class PartitionSpool {
           || openPacketCount == MAX_FILE_PACKETS
           || openFile.byteCount >= MAX_FILE_BYTES) {
         openFile =
-            spool.createFile(
-                partition, spool.scheduler.getWallClockTime().toEpochMilli(), oldestNanos);
+            spool.createFile(partition, scheduler.getWallClockTime().toEpochMilli(), oldestNanos);
         openPacketCount = 0;
       }
       SpoolFile file = openFile;
@@ -220,7 +222,7 @@ final class PartitionSpool {
   private void schedulePoll() {
     if (!isPollScheduled) {
       isPollScheduled = true;
-      spool.scheduler.scheduleTask(
+      scheduler.scheduleTask(
           () -> {
             isPollScheduled = false;
             startReplays();
@@ -246,7 +248,7 @@ final class PartitionSpool {
       if (replayingFiles.size() == maxFileCount || replayingFiles.containsKey(file)) {
         continue;
       }
-      if (file.failedReplayCount > 0 && spool.scheduler.getNowNanos() - file.nextReplayNanos < 0) {
+      if (file.failedReplayCount > 0 && scheduler.getNowNanos() - file.nextReplayNanos < 0) {
         schedulePoll();
         continue;
       }
@@ -268,7 +270,7 @@ final class PartitionSpool {
       openFile = null;
     }
     try {
-      SpoolCodec.DatedContent content = file.readContent(spool.scheduler.getNowNanos());
+      SpoolCodec.DatedContent content = file.readContent(scheduler.getNowNanos());
       if (content.isDamaged()) {
         writtenDigests.clear();
         reportError(
@@ -277,7 +279,7 @@ final class PartitionSpool {
       Futures.collectResults(file.splitContent(content).stream().map(this::replaySegment).toList())
           .thenApply(parts -> parts.stream().flatMap(List::stream).toList())
           .exceptionally(error -> content.packets())
-          .thenAcceptAsync(remaining -> finishReplay(file, content, remaining), spool.scheduler);
+          .thenAcceptAsync(remaining -> finishReplay(file, content, remaining), scheduler);
     } catch (IOException e) {
       writtenDigests.clear();
       reportError("reading " + file + " failed: " + e);
@@ -353,7 +355,7 @@ final class PartitionSpool {
       file.delete();
     } catch (IOException e) {
       reportError("deleting a replayed file failed: " + e);
-      spool.scheduler.scheduleTask(() -> deleteFile(file), DELETION_DELAY_NANOS);
+      scheduler.scheduleTask(() -> deleteFile(file), DELETION_DELAY_NANOS);
     }
   }
 
@@ -361,14 +363,13 @@ final class PartitionSpool {
     int failedCount = file.failedReplayCount + 1;
     file.failedReplayCount = failedCount;
     file.nextReplayNanos =
-        spool.scheduler.getNowNanos()
-            + Math.min(MAX_RETRY_DELAY_NANOS, failedCount * RETRY_DELAY_NANOS);
+        scheduler.getNowNanos() + Math.min(MAX_RETRY_DELAY_NANOS, failedCount * RETRY_DELAY_NANOS);
     releaseFile(file, RETRY_DELAY_NANOS);
   }
 
   private void releaseFile(SpoolFile file, long delayNanos) {
     requireNonNull(replayingFiles.get(file)).release();
-    spool.scheduler.scheduleTask(
+    scheduler.scheduleTask(
         () -> {
           replayingFiles.remove(file);
           startReplays();

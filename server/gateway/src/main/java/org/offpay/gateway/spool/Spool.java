@@ -22,7 +22,7 @@ import org.offpay.transport.Scheduler;
 
 /**
  * Keeps undecided packets on disk, still sealed, and replays them until they are decided, across
- * restarts. Thread-safe; one thread does all of its I/O.
+ * restarts. Thread-safe; one thread does all I/O of a partition.
  */
 public final class Spool implements AutoCloseable {
   /** The size at which an append is refused. */
@@ -62,22 +62,31 @@ public final class Spool implements AutoCloseable {
       (partition, packets, receivedAtNanos, minReceivedAtMillis) ->
           CompletableFuture.completedFuture(packets);
 
+  /** An overload writes far more refused packets than others, which must not wait for them. */
+  private final Scheduler refusedScheduler;
+
   private final Path directory;
   private final long capacityBytes;
   final MeterRegistry registry;
   private final Map<Partition, PartitionSpool> partitions = new ConcurrentHashMap<>();
   private final Closeable resources;
-  private long nextSequence;
+  private final AtomicLong nextSequence = new AtomicLong();
 
-  /** Opens {@code directory} for this process alone, with a thread of its own. */
+  /** Opens {@code directory} for this process alone, with threads of its own. */
   public static Spool open(Path directory, long capacityBytes, MeterRegistry registry)
       throws IOException {
     DirectoryLock lock =
         DirectoryLock.acquire(
             directory, "spool directory " + directory + " is in use by another gateway");
     ScheduledExecutorService thread = CriticalThreads.createScheduler("spool");
+    ScheduledExecutorService refusedThread = CriticalThreads.createScheduler("spool-refused");
     return new Spool(
-        directory, capacityBytes, registry, Scheduler.of(thread), () -> stopThread(thread, lock));
+        directory,
+        capacityBytes,
+        registry,
+        Scheduler.of(thread),
+        Scheduler.of(refusedThread),
+        () -> stopThreads(List.of(thread, refusedThread), lock));
   }
 
   /**
@@ -90,6 +99,18 @@ public final class Spool implements AutoCloseable {
       Scheduler scheduler,
       Closeable resources)
       throws IOException {
+    this(directory, capacityBytes, registry, scheduler, scheduler, resources);
+  }
+
+  private Spool(
+      Path directory,
+      long capacityBytes,
+      MeterRegistry registry,
+      Scheduler scheduler,
+      Scheduler refusedScheduler,
+      Closeable resources)
+      throws IOException {
+    this.refusedScheduler = refusedScheduler;
     this.directory = directory;
     this.capacityBytes = capacityBytes;
     this.registry = registry;
@@ -104,7 +125,7 @@ public final class Spool implements AutoCloseable {
       file.ageOriginNanos =
           scheduler.getNowNanos() - TimeUnit.MILLISECONDS.toNanos(Math.max(0, ageMillis));
       getPartition(file.partition).addFile(file);
-      nextSequence = Math.max(nextSequence, file.sequence + 1);
+      nextSequence.accumulateAndGet(file.sequence + 1, Math::max);
     }
     Gauge.builder("offpay.gateway.spool.age", this::getAgeSeconds)
         .baseUnit("seconds")
@@ -117,7 +138,7 @@ public final class Spool implements AutoCloseable {
     this.budget = budget;
     this.replayer = replayer;
     this.availability = availability;
-    scheduler.execute(() -> partitions.values().forEach(PartitionSpool::startReplays));
+    partitions.forEach((partition, spool) -> getScheduler(partition).execute(spool::startReplays));
   }
 
   /**
@@ -194,8 +215,13 @@ public final class Spool implements AutoCloseable {
     resources.close();
   }
 
+  Scheduler getScheduler(Partition partition) {
+    return partition.equals(Partition.REFUSED) ? refusedScheduler : scheduler;
+  }
+
   SpoolFile createFile(Partition partition, long spooledAtMillis, long receivedAtNanos) {
-    return new SpoolFile(directory, partition, nextSequence++, spooledAtMillis, receivedAtNanos);
+    return new SpoolFile(
+        directory, partition, nextSequence.getAndIncrement(), spooledAtMillis, receivedAtNanos);
   }
 
   Stream<SpoolFile> streamFiles(Partition partition) {
@@ -226,11 +252,13 @@ public final class Spool implements AutoCloseable {
         });
   }
 
-  private static void stopThread(ScheduledExecutorService thread, DirectoryLock lock)
+  private static void stopThreads(List<ScheduledExecutorService> threads, DirectoryLock lock)
       throws IOException {
-    thread.shutdownNow();
+    threads.forEach(ScheduledExecutorService::shutdownNow);
     try (lock) {
-      thread.awaitTermination(5, TimeUnit.SECONDS);
+      for (ScheduledExecutorService thread : threads) {
+        thread.awaitTermination(5, TimeUnit.SECONDS);
+      }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

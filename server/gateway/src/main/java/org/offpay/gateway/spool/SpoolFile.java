@@ -25,7 +25,7 @@ import org.offpay.io.DurableFiles;
 
 /**
  * A file of sealed packets, named {@code partition_sequence_spooledAtMillis_v3.spool}. A name of
- * format 1 lacks the version. Only the spool's thread changes it.
+ * format 1 lacks the version. Only its partition's thread changes it.
  */
 class SpoolFile {
   private static final Pattern NAME =

@@ -94,8 +94,10 @@ final class DatagramResponder {
           sender.accept(token.encryptResponse(cipher, random, datagram, response));
         };
     ByteBudget.Lease lease =
-        budget.tryReserve(
-            request.packets().isEmpty() ? WorkClass.READ : WorkClass.UPLOAD, datagram.length);
+        !request.packets().isEmpty() && service.isLagging()
+            ? null
+            : budget.tryReserve(
+                request.packets().isEmpty() ? WorkClass.READ : WorkClass.UPLOAD, datagram.length);
     if (lease == null) {
       reply.accept(service.refuseRequest(request));
       return Handling.REFUSED;

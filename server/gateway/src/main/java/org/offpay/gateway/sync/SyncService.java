@@ -85,6 +85,11 @@ public final class SyncService {
     pipeline.prepareStop();
   }
 
+  /** See {@link PacketPipeline#isLagging}. */
+  boolean isLagging() {
+    return pipeline.isLagging();
+  }
+
   /** See {@link PacketPipeline#getBatchDelayNanos}. */
   long getBatchDelayNanos(long leadNanos) {
     return pipeline.getBatchDelayNanos(leadNanos);

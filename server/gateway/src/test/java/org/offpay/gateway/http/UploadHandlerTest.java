@@ -77,7 +77,7 @@ class UploadHandlerTest {
     listener =
         new HttpListener(
             options,
-            List.of(route, new Route("GET", "/slow", 0, slowRequests::add)),
+            List.of(route, new Route("PUT", "/slow", 33_000, slowRequests::add)),
             eventLoops,
             gateway.registry);
     listener.refuseConnectionsWhile(gateway.pipeline::isBacklogFull);
@@ -260,7 +260,7 @@ class UploadHandlerTest {
     waitUntil(() -> cluster.reportedMillisByShard.getOrDefault(0, 0L) > 0);
     List<byte[]> packets = cluster.createPackets(0, 1);
     Socket socket = openSocket();
-    socket.getOutputStream().write("GET /slow HTTP/1.1\r\nHost: a\r\n\r\n".getBytes(US_ASCII));
+    socket.getOutputStream().write("PUT /slow HTTP/1.1\r\nHost: a\r\n\r\n".getBytes(US_ASCII));
     ServerRequest slowRequest = slowRequests.take();
     for (List<byte[]> uploaded : List.of(List.<byte[]>of(), packets)) {
       byte[] body = UploadCodec.encodeRequest(uploaded);
@@ -281,6 +281,39 @@ class UploadHandlerTest {
 
     waitUntil(() -> cluster.decisions.size() == 1);
     waitUntil(() -> listener.getMaxUnreadNanos() == 0);
+  }
+
+  @Test
+  void probeInput_largeUploadsArriveDuringAPause_completesAfterTheirHandlers() throws Exception {
+    List<Socket> connections = new ArrayList<>();
+    while (connections.size() < 40) {
+      connections.add(openSocket());
+    }
+    waitUntil(() -> listener.getConnectionCount() == connections.size());
+    CompletableFuture<Void> pauseEnd = new CompletableFuture<>();
+    CompletableFuture<Void> pauseStart = new CompletableFuture<>();
+    eventLoops
+        .listLoops()
+        .get(0)
+        .execute(
+            () -> {
+              pauseStart.complete(null);
+              pauseEnd.join();
+            });
+    pauseStart.join();
+    for (Socket socket : connections) {
+      socket
+          .getOutputStream()
+          .write(
+              "PUT /slow HTTP/1.1\r\nHost: a\r\nContent-Length: 33000\r\n\r\n".getBytes(US_ASCII));
+      socket.getOutputStream().write(new byte[33_000]);
+    }
+
+    CompletableFuture<Integer> handledCount =
+        listener.probeInput().thenApply(unused -> slowRequests.size());
+    pauseEnd.complete(null);
+
+    assertThat(handledCount.join()).isEqualTo(connections.size());
   }
 
   @Test

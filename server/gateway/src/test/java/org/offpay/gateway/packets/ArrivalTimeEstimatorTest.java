@@ -2,6 +2,7 @@ package org.offpay.gateway.packets;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -19,5 +20,38 @@ class ArrivalTimeEstimatorTest {
             .toArray();
 
     assertThat(arrivalMillis).containsExactly(100, 900, 900, 900, 900, 900, 9_500, 9_500);
+  }
+
+  @Test
+  void findEarliestArrivalNanos_readingTakesLongAfterPause_backdatesWhatWasSeenUntilItsEnd() {
+    ArrivalTimeEstimator estimator = new ArrivalTimeEstimator(0);
+    CompletableFuture<Void> probeResult = new CompletableFuture<>();
+    estimator.inputProbe = () -> probeResult;
+    long stepNanos = TimeUnit.MILLISECONDS.toNanos(100);
+
+    for (int step = 50; step <= 90; step++) {
+      assertThat(estimator.findEarliestArrivalNanos(step * stepNanos)).isZero();
+    }
+    probeResult.complete(null);
+
+    assertThat(estimator.findEarliestArrivalNanos(91 * stepNanos)).isEqualTo(91 * stepNanos);
+    assertThat(estimator.findEarliestArrivalNanos(95 * stepNanos, 10 * stepNanos))
+        .as("an upload that has waited for the budget since the drain")
+        .isZero();
+  }
+
+  @Test
+  void findEarliestArrivalNanos_overload_isOneSecondEarlierFor3Seconds() {
+    ArrivalTimeEstimator estimator = new ArrivalTimeEstimator(0);
+    estimator.recordOverload(0);
+
+    long[] arrivalMillis =
+        LongStream.of(500, 1_400, 2_300, 2_999, 3_000)
+            .map(TimeUnit.MILLISECONDS::toNanos)
+            .map(estimator::findEarliestArrivalNanos)
+            .map(TimeUnit.NANOSECONDS::toMillis)
+            .toArray();
+
+    assertThat(arrivalMillis).containsExactly(-500, 400, 1_300, 1_999, 3_000);
   }
 }

@@ -114,6 +114,22 @@ class PacketPipelineTest {
   }
 
   @Test
+  void isLagging_schedulerFallsBehindDuringOverload_holdsUntilItHasCaughtUp() {
+    cluster.saturatedShards.add(1);
+    assertThat(gateway.uploadPackets(cluster.createPackets(1, 1))).containsOnly(RETRY);
+    CompletableFuture<Void> busyEnd = new CompletableFuture<>();
+    cluster.getShardClient().getScheduler().execute(busyEnd::join);
+
+    try {
+      waitUntil(gateway.pipeline::isLagging);
+    } finally {
+      busyEnd.complete(null);
+    }
+
+    waitUntil(() -> !gateway.pipeline.isLagging());
+  }
+
+  @Test
   void uploadPackets_shardDefersALookup_answersTheOthersAndKeepsNothing() {
     List<byte[]> packets = cluster.createPackets(0, 2);
     cluster.deferredPayments.add(PacketHeader.tryParse(packets.get(0)).paymentId());

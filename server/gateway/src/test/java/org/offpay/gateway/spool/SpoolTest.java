@@ -68,6 +68,32 @@ class SpoolTest {
   }
 
   @Test
+  void appendPackets_refusedPartitionIsBusy_doesNotWaitForIt() throws IOException {
+    CompletableFuture<Void> busyStart = new CompletableFuture<>();
+    CompletableFuture<Void> busyEnd = new CompletableFuture<>();
+    try (Spool spool = openSpool()) {
+      spool.startReplay(
+          ByteBudget.createForHeap(),
+          Partition.REFUSED::equals,
+          (partition, packets, receivedAtNanos, minReceivedAtMillis) -> {
+            busyStart.complete(null);
+            busyEnd.join();
+            return CompletableFuture.completedFuture(List.of());
+          });
+      spool.appendPackets(Partition.REFUSED, createPackets(0, 1), 0, 0, Spool.Limit.DISK);
+      busyStart.join();
+
+      boolean isDurable =
+          spool
+              .appendPackets(Partition.UNOPENED, createPackets(1, 1), 0, 0, Spool.Limit.DISK)
+              .join();
+      busyEnd.complete(null);
+
+      assertThat(isDurable).isTrue();
+    }
+  }
+
+  @Test
   void appendPackets_longOutage_sharesOneFileAndStoresCopiesOnce() throws IOException {
     try (Spool spool = openSpool()) {
       for (int number = 0; number < 4; number++) {
