@@ -88,3 +88,5 @@ A model found both by tracing every attempt of an overload run.
 | No expiry of a payment whose only timely attempt went to a gateway that was killed within 3 s, if its client waited | `gateway_loss`, as for a hang-up | Every accepted attempt counts, where only the first did. The payment may expire only if each timely one may be lost, and that is counted. |
 
 `HistoryCheckerTest.checkHistory_timelyAttemptOfExpiredPayment_*` covers the second, and the timing of a single datagram. The first has no test, because it takes 30 s.
+
+An independent model found that the second change also let a payment expire that the gateway had answered with `pending` before it was killed. Such an answer forbids expiry again, whatever becomes of the gateway.

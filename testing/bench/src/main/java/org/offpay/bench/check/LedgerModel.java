@@ -94,9 +94,10 @@ public final class LedgerModel {
     return deadlineMicros[payments.getAllowance(payment)];
   }
 
-  /** An attempt that a gateway may have lost is no delivery, whether or not its client waited. */
+  /** An attempt that a gateway may have lost is no delivery, unless it got {@code pending}. */
   boolean isDeliveredBeforeDeadline(int payment) {
-    return results.getFirstRetentionMicros(payment)
+    return Math.min(
+            results.getFirstRetentionMicros(payment), results.getFirstPendingMicros(payment))
         < getUploadDeadlineMicros(payment) - DEADLINE_TOLERANCE_MICROS;
   }
 

@@ -26,6 +26,7 @@ public final class PaymentResults {
   private final long[] firstAwaitedDeliveryMicros;
   private final long[] firstVerdictMicros;
   private final byte[] outcomeCodes;
+  private final Map<Integer, Long> firstPendingMicrosByPayment = new HashMap<>();
   private final Map<Integer, Long> lateSettlementMicrosByPayment = new HashMap<>();
 
   PaymentResults(History history, RunConditions conditions, long[] allowanceDeadlineMicros) {
@@ -43,6 +44,11 @@ public final class PaymentResults {
     for (UploadLog log : history.uploadLogs()) {
       log.forEachUpload((request, upload) -> addUpload(log, request, upload));
       log.listSends().forEach(send -> addSend(log.getSchedule(), send));
+      log.getPendingMicrosByUpload()
+          .forEach(
+              (upload, micros) ->
+                  firstPendingMicrosByPayment.merge(
+                      log.getSchedule().getPayment(upload), micros, Math::min));
     }
     IntStream.range(0, outcomeCodes.length)
         .parallel()
@@ -80,6 +86,11 @@ public final class PaymentResults {
   /** Returns the first acceptance by a gateway that no fault may have made lose the packet. */
   long getFirstRetentionMicros(int payment) {
     return firstRetentionMicros[payment];
+  }
+
+  /** Returns the first attempt that got {@code pending}, if the payment's allowance expires. */
+  long getFirstPendingMicros(int payment) {
+    return firstPendingMicrosByPayment.getOrDefault(payment, NEVER);
   }
 
   /** Returns when the gateways that accepted a payment must have had it decided. */

@@ -42,6 +42,7 @@ public final class UploadLog {
   private final short[] gateways;
   private final boolean[] isAnswered;
   private final Map<Integer, byte[]> divergentVerdicts = new ConcurrentHashMap<>();
+  private final Map<Integer, Long> pendingMicrosByUpload = new ConcurrentHashMap<>();
   private final Queue<Send> sends = new ConcurrentLinkedQueue<>();
 
   UploadLog(UploadSchedule schedule, VerdictStore firstVerdicts) {
@@ -95,6 +96,15 @@ public final class UploadLog {
    */
   public void recordUploadAcceptance(int upload, Acceptance acceptance) {
     acceptancesByUpload.computeIfAbsent(upload, unused -> new ArrayList<>()).add(acceptance);
+  }
+
+  /** Records an attempt that got {@code pending}. Needed only for an expiring payment. */
+  public void recordPending(int upload, long sentMicros) {
+    pendingMicrosByUpload.merge(upload, sentMicros, Math::min);
+  }
+
+  public Map<Integer, Long> getPendingMicrosByUpload() {
+    return Collections.unmodifiableMap(pendingMicrosByUpload);
   }
 
   /** Records the attempt from which a client that waits must get all verdicts in time. */

@@ -187,6 +187,10 @@ public final class UploadOperation implements SyncOperation {
                 ? decided.encodedVerdict()
                 : null;
         log.recordEnd(upload, attempt.gateway(), attempt.endMicros(), verdict);
+        if (results.get(offset) == UploadResult.Undecided.PENDING
+            && history.plan().isExpiringPayment(schedule.getPayment(upload))) {
+          log.recordPending(upload, attempt.sentMicros());
+        }
         verdictCount += verdict == null ? 0 : 1;
       }
     }

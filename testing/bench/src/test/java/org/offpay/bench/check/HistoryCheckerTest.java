@@ -174,7 +174,7 @@ class HistoryCheckerTest {
 
   /** A payment that expires was also written to gateway 0 at second -10, which was then killed. */
   @ParameterizedTest
-  @CsvSource({"lost, gateway_loss", "kept,", "repeated,", "repeated in one datagram,"})
+  @CsvSource({"lost, gateway_loss", "kept,", "repeated,", "repeated in one datagram,", "pending,"})
   void checkHistory_timelyAttemptOfExpiredPayment_failsCheck1UnlessEachWasLost(
       String scenario, @Nullable String exemption) {
     long sentMicros = START_MICROS - 10_000_000;
@@ -198,6 +198,8 @@ class HistoryCheckerTest {
               log.recordAcceptance(0, 1, sentMicros + 1);
             } else if (scenario.equals("repeated in one datagram")) {
               log.recordUploadAcceptance(0, new UploadLog.Acceptance(1, sentMicros + 1));
+            } else if (scenario.equals("pending")) {
+              log.recordPending(0, sentMicros);
             }
             log.recordEnd(0, 1, END_MICROS, history.verdicts().findFirstVerdict(payment));
             return this;
