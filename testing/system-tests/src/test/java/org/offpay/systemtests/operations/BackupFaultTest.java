@@ -212,8 +212,11 @@ class BackupFaultTest {
 
     test.restoreCluster(getBackup().path());
 
-    assertThat(test.tryCommand("bank", "feed", "read", "--consumer=core").requireFailure())
-        .contains("from cursor 1-0 on", "feed commit core 1-0");
+    String steps = test.tryCommand("bank", "feed", "read", "--consumer=core").requireFailure();
+    assertThat(steps).contains("from cursor 1-0 on");
+    String resumeCursor = steps.replaceFirst("(?s).*feed commit core ([0-9-]+).*", "$1");
+    assertThat(test.runCommand("bank", "feed", "commit", "core", resumeCursor).strip())
+        .endsWith(" 1-0");
     assertThat(
             test.tryCommand("bank", "feed", "read", "--cursor=" + (earlierFloor + 1))
                 .requireFailure())
