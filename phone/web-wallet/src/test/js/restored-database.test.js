@@ -6,6 +6,7 @@ import { removeWallet } from "#web-wallet/wallet/enrolment.js";
 import { synchronizeWallet, unloadAllowances } from "#web-wallet/wallet/online.js";
 import { acceptPayment } from "#web-wallet/wallet/payee.js";
 import { confirmPayment, payRequest } from "#web-wallet/wallet/payer.js";
+import { queueRefund } from "#web-wallet/wallet/refunds.js";
 import { cancelRequest, requestPayment } from "#web-wallet/wallet/requests.js";
 import { EMPTY_BUNDLE, importBundle, listPackets } from "#web-wallet/wallet/relay.js";
 import { deleteCounter, writeCounter } from "#web-wallet/wallet/serial-counter.js";
@@ -352,4 +353,21 @@ test("synchronizeWallet_sentMergeAndStatusBeforeAPendingPayment_signsNothing", a
 
   const records = await payer.database.getAll("payments");
   assert.ok(records.every(({ direction }) => direction === "sent"));
+});
+
+test("queueRefund_declinedPaymentOfAnyDevice_marksTheIdForRestores", async () => {
+  const { payer, payee } = await startMarket();
+  const { paymentId } = await runSale(payer, payee, 100);
+  await synchronizeWallet(payee);
+  const record = requireValue(await payee.database.get("payments", paymentId));
+  await payee.commitChanges({}, (transaction) => [
+    transaction
+      .objectStore("payments")
+      .put({ ...record, deviceName: "Till", acknowledgedStatus: "request_cancelled" }),
+  ]);
+
+  await queueRefund(payee, paymentId, 100);
+
+  const { refundId } = requireValue((await payee.database.getAll("refunds"))[0]);
+  assert.equal(refundId.slice(0, 8), paymentId.slice(0, 8));
 });

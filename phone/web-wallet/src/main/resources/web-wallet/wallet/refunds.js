@@ -3,7 +3,7 @@
 import { encodeHex, generateBytes } from "../protocol/bytes.js";
 import { callWallet, GatewayError } from "./gateway.js";
 import { formatAmount, sumAmounts } from "./money.js";
-import { deriveRecord, isClaimable } from "./payment-record.js";
+import { deriveRecord, isClaimable, isDeclined } from "./payment-record.js";
 import { WalletError } from "./wallet-error.js";
 
 /** @import { PaymentRecord, RefundRecord } from "../../../types/schema.js" */
@@ -77,10 +77,7 @@ export function queueDueRefunds(store) {
     if (!mayRefund(await store.readContext())) return;
     for (const record of await store.database.getAllFromIndex("payments", "refundDue")) {
       const amount = await getRefundableAmount(store, record);
-      if (amount > 0 && !record.deviceName) {
-        const idPrefix = record.paymentId.slice(0, DECLINE_PREFIX_DIGIT_COUNT);
-        await addRefund(store, record.paymentId, amount, idPrefix);
-      }
+      if (amount > 0 && !record.deviceName) await addRefund(store, record.paymentId, amount);
     }
   });
 }
@@ -154,7 +151,10 @@ export async function dismissRefusedRefunds(store, paymentId) {
  * @param {string} paymentId
  * @param {number} amount
  */
-async function addRefund(store, paymentId, amount, idPrefix = "") {
+async function addRefund(store, paymentId, amount) {
+  const record = await store.database.get("payments", paymentId);
+  const idPrefix =
+    record && isDeclined(record) ? paymentId.slice(0, DECLINE_PREFIX_DIGIT_COUNT) : "";
   const refundId = idPrefix + encodeHex(generateBytes(16)).slice(idPrefix.length);
   await store.commitChanges({}, (transaction) => [
     transaction

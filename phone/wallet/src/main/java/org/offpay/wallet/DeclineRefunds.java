@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.Random;
 import org.offpay.api.wallet.RefundId;
 import org.offpay.api.wallet.RefundRequest;
+import org.offpay.protocol.PaymentId;
 
 /**
  * The refund of a declined payment has an id that starts as the payment's does. That tells the
@@ -14,11 +15,10 @@ final class DeclineRefunds {
 
   private DeclineRefunds() {}
 
-  static RefundRequest createRequest(PaymentRecord declined, Random random) {
+  static RefundId generateId(PaymentId declinedId, Random random) {
     byte[] id = RefundId.generate(random).toBytes();
-    System.arraycopy(declined.computeId().toBytes(), 0, id, 0, PREFIX_LENGTH);
-    return RefundRequest.of(declined.getPayment(), declined.getRefundDue())
-        .withId(new RefundId(id));
+    System.arraycopy(declinedId.toBytes(), 0, id, 0, PREFIX_LENGTH);
+    return new RefundId(id);
   }
 
   static boolean matchesRequest(RefundRequest request) {

@@ -202,7 +202,7 @@ public final class OnlineWallet {
     // First, because a resumed load signs unloads, and a revocation reopens settled ones.
     List<PaymentRecord> unloads = new ArrayList<>(uploader.listPendingUnloads());
     writes.resumeAfterStatus();
-    uploadPurchases();
+    uploadSignedPayments();
     askBank(Goal.LOAD).requireAnswer();
     readForgottenPayments();
     unloads.addAll(
@@ -254,11 +254,18 @@ public final class OnlineWallet {
 
   private RefundResult sendNewRefund(RefundRequest request) throws IOException {
     writes.resumeAfterStatus();
-    if (!wallet.findPayment(request.paymentId()).isPresent()) {
+    Optional<PaymentRecord> stored = wallet.findPayment(request.paymentId());
+    if (!stored.isPresent()) {
       // Without its record, a reply that arrives later would pay for a sale with refunded money.
       askBank(Goal.EVERYTHING).requireAnswer();
     }
-    return sendRefund(planRefund(request));
+    boolean isDeclined =
+        stored.isPresent()
+            ? stored.get().isDeclined()
+            : new DeviceDeclines(device, client)
+                .listDeclines().stream()
+                    .anyMatch(decline -> decline.paymentId().equals(request.paymentId()));
+    return sendRefund(planRefund(request, isDeclined));
   }
 
   /**
@@ -391,7 +398,7 @@ public final class OnlineWallet {
 
   /** The result's {@code mayUnload} is false if the store may lack payments that the bank has. */
   private Balance readFunds() throws IOException {
-    uploadPurchases();
+    uploadSignedPayments();
     Balance funds = askBank(Goal.LOAD).requireBalance();
     try {
       readForgottenPayments();
@@ -416,11 +423,11 @@ public final class OnlineWallet {
    * In the bank's sums, a payment that it has not decided can hide a forgotten one, whose serial an
    * unload would reuse.
    */
-  private void uploadPurchases() {
+  private void uploadSignedPayments() {
     try {
       if (device.hasSigningCounter()
           && wallet.listPendingPayments().stream()
-              .anyMatch(record -> record.direction() == Direction.SENT)) {
+              .anyMatch(record -> record.direction() != Direction.RECEIVED)) {
         uploadPayments();
       }
     } catch (IOException | ApiException ignored) {
@@ -455,7 +462,9 @@ public final class OnlineWallet {
     List<Problem> refusals = new ArrayList<>();
     for (PaymentRecord record :
         device.store().runTransaction(rows -> new PaymentHistory(rows).listDueRefunds())) {
-      BankWrite.Refund refund = planRefund(DeclineRefunds.createRequest(record, device.random()));
+      BankWrite.Refund refund =
+          planRefund(
+              RefundRequest.of(record.getPayment(), record.getRefundDue()), /* isDeclined= */ true);
       try {
         sendRefund(refund);
         onRefunded.accept(readAgain(record));
@@ -469,9 +478,12 @@ public final class OnlineWallet {
     return refusals;
   }
 
-  private BankWrite.Refund planRefund(RefundRequest request) {
-    return new BankWrite.Refund(
-        request.refundId() == null ? request.withId(RefundId.generate(device.random())) : request);
+  private BankWrite.Refund planRefund(RefundRequest request, boolean isDeclined) {
+    RefundId id =
+        isDeclined
+            ? DeclineRefunds.generateId(request.paymentId(), device.random())
+            : RefundId.generate(device.random());
+    return new BankWrite.Refund(request.refundId() == null ? request.withId(id) : request);
   }
 
   private RefundResult sendRefund(BankWrite.Refund refund) throws IOException {

@@ -7,6 +7,10 @@ import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.offpay.api.wallet.Decline;
+import org.offpay.protocol.Payment;
 import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.Verdict;
 import org.offpay.wallet.store.MemoryWalletStore;
@@ -76,9 +80,10 @@ class EpochRecoveryTest {
     assertThat(bank.getBalanceChange(seller.wallet.getId())).isZero();
   }
 
-  @Test
-  void synchronize_restoreLosesAnotherDevicesDeclineAndRefund_repeatsItOnlyAfterASettlement()
-      throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void synchronize_restoreLosesAnotherDevicesDeclineAndRefund_repeatsItOnlyAfterASettlement(
+      boolean ownerRefunds) throws IOException {
     TestPhone payer = new TestPhone(bank, "ann");
     TestPhone till = new TestPhone(bank, "shop");
     payer.loadAmount(1_000);
@@ -87,9 +92,17 @@ class EpochRecoveryTest {
     till.wallet.acceptPayment(payer.wallet.payRequest(till.wallet.requestPayment(100)));
     byte[] packet = payer.getLatestPayment().packet();
     bank.decidePacket(packet);
-    till.online.synchronize();
     TestPhone owner =
         new TestPhone(bank, "shop", new MemoryWalletStore(), TestPhone.deriveKey("owner"));
+    if (ownerRefunds) {
+      Payment payment = payer.getLatestPayment().getPayment();
+      Decline decline =
+          new Decline(payment.payer(), payment.serial(), payment.computeId(), "Till", 100);
+      bank.declines = List.of(decline);
+      owner.online.refundPayment(decline.createRefundRequest());
+    } else {
+      till.online.synchronize();
+    }
     owner.online.synchronize();
     bank.restoreBackup();
     bank.takeHttpCalls();

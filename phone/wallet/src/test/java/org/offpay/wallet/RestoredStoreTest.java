@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.api.wallet.AllowanceRequest;
+import org.offpay.protocol.Allowance;
 import org.offpay.protocol.Verdict;
 import org.offpay.protocol.peer.AcceptanceStatus;
 import org.offpay.wallet.store.MemoryWalletStore;
@@ -147,6 +148,25 @@ class RestoredStoreTest {
     restored.loadAmount(70);
     restored.online.synchronize();
     assertThat(restored.wallet.getSummary().computeSpendableAmount()).isEqualTo(70);
+  }
+
+  @Test
+  void unloadAllowances_pendingExcessOffsetsAForgottenPayment_signsNothing() throws IOException {
+    payer.loadAmount(600);
+    Allowance allowance = payer.wallet.getSummary().allowances().get(0).getTerms();
+    // As a merge does with what the replaced allowances have paid in between.
+    new RestoreGuard(payer.device)
+        .runSigningTransaction(
+            rows ->
+                new Payer(payer.device, rows)
+                    .payOwnAddress(Schema.ALLOWANCES.get(rows, allowance.id()), 100));
+    TestPhone restored = copyPayer();
+    payer.payAmount(payee, 40);
+    payee.online.synchronize();
+
+    assertThat(restored.online.unloadAllowances())
+        .extracting(record -> record.getPayment().amount())
+        .containsExactly(100L);
   }
 
   private void loadAndPayDeclined() throws IOException {

@@ -32,6 +32,7 @@ import org.offpay.api.wallet.AllowancePage.AllowanceUsage;
 import org.offpay.api.wallet.AllowanceRequest;
 import org.offpay.api.wallet.Balance;
 import org.offpay.api.wallet.BankInfo;
+import org.offpay.api.wallet.Decline;
 import org.offpay.api.wallet.DeclinePage;
 import org.offpay.api.wallet.DenyListUpdate;
 import org.offpay.api.wallet.EnrolmentRequest;
@@ -99,6 +100,7 @@ final class TestBank implements AutoCloseable {
   volatile boolean opensTickets = true;
   volatile List<AllowanceId> deniedIds = List.of();
   volatile long denyListAgeMillis;
+  volatile List<Decline> declines = List.of();
   volatile String droppedPathSuffix = "";
   final Set<WalletId> frozenWallets = ConcurrentHashMap.newKeySet();
 
@@ -370,7 +372,7 @@ final class TestBank implements AutoCloseable {
               wallet,
               Long.parseLong(Objects.requireNonNullElse(url.queryParameter("cursor"), "0")),
               Integer.parseInt(url.queryParameter("limit")));
-      case "GET declines" -> new DeclinePage(List.of());
+      case "GET declines" -> new DeclinePage(declines);
       case "POST allowances" ->
           applyOnce(
               caller,
