@@ -26,3 +26,14 @@ A starting gateway holds expiry for the copies that it finds first, by their ids
 
 **Cost.** Under overload, up to 16 MiB for each gateway on the nodes, and about four calls with an fsync a second. While a backlog is urgent, connected phones get an eighth of the
 workers instead of half. A gateway that misses its renewals for 3 s has its hang-ups verified twice.
+
+## With a shard down
+
+An independent model, testing this fix, found two faults.
+
+- `hangup_copy_deleted_while_undecided`: packets that moved to their shard's partition lost their copy, and 768 of 12,000 settled after a loss of the disk. The move now stores a new copy first,
+  within the capacity for `pending`.
+- `adopted_backlog_starves_healthy_shard`: a failed gateway's file mixes shards, so it was replayed every 8 s while one was down. That closed an idle gateway, and kept it from later files. Such a file is now
+  replayed like one of the gateway's own spool, which moves the undecided packets.
+
+Both cases of `FlowControlSimulationTest.oneShardDown_gatewayDiesWithHangUps_*` failed without the fix, and both scripts pass with it. The cost is that moved hang-ups are usually verified twice, like `pending` packets.

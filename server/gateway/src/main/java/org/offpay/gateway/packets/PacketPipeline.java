@@ -428,10 +428,28 @@ public final class PacketPipeline implements AutoCloseable {
                                       replay.receivedAtNanos,
                                       minReceivedAtMillis,
                                       limit)
+                                  .thenCombine(
+                                      source.equals(Partition.UNOPENED)
+                                          ? copyMovedPackets(awaited, moved, minReceivedAtMillis)
+                                          : CompletableFuture.completedFuture(false),
+                                      (isDurable, isCopied) -> isDurable)
                                   .thenApply(isDurable -> isDurable ? List.of() : moved)));
             });
     return Futures.collectResults(remainders)
         .thenApply(parts -> parts.stream().flatMap(List::stream).toList());
+  }
+
+  /** Replaces the copy that packets have in {@link Partition#UNOPENED}. The result never fails. */
+  private CompletableFuture<Boolean> copyMovedPackets(
+      Partition target, List<byte[]> moved, long minReceivedAtMillis) {
+    return CompletableFuture.completedFuture(target)
+        .thenComposeAsync(
+            partition ->
+                spool.hasRoom(partition, List.of(), Spool.Limit.CAPACITY)
+                    ? copies.storePackets(partition, moved, minReceivedAtMillis)
+                    : CompletableFuture.completedFuture(false),
+            scheduler)
+        .exceptionally(error -> false);
   }
 
   /** Reads the uploads, the spool and the copies in the order in which they take over a packet. */

@@ -226,10 +226,6 @@ public final class CopyReplayer implements AutoCloseable {
       return CompletableFuture.completedFuture(null);
     }
     lease.forceResize(file.records().length);
-    long adoptedBytes = file.partition() == Partition.UNOPENED.id() ? file.records().length : 0;
-    if (adoptedBytes > 0 && replayCountsByNodeId.getOrDefault(nodeId, 0) < MAX_BACKLOG_REPLAYS) {
-      replayFiles(nodeId, null);
-    }
     SpoolCodec.Content content = SpoolCodec.decodeRecords(file.records());
     if (content.isDamaged()) {
       logger.warn(
@@ -238,11 +234,26 @@ public final class CopyReplayer implements AutoCloseable {
           nodeId,
           content.packets().size());
     }
-    spool.adoptedBytes.addAndGet(adoptedBytes);
-    return replayer
-        .apply(content.packets().stream().map(CopiedPacket::decode).toList())
-        .whenComplete((isFinished, error) -> spool.adoptedBytes.addAndGet(-adoptedBytes))
-        .<@Nullable Long>thenApply(isFinished -> isFinished ? file.id() : null);
+    List<CopiedPacket> packets = content.packets().stream().map(CopiedPacket::decode).toList();
+    CompletableFuture<Boolean> replay =
+        file.partition() == Partition.UNOPENED.id()
+            ? adoptBacklog(nodeId, packets, file.records().length)
+            : replayer.apply(packets);
+    return replay.<@Nullable Long>thenApply(isFinished -> isFinished ? file.id() : null);
+  }
+
+  /** Replays them like a recovered spool file, which moves those of an unavailable shard away. */
+  private CompletableFuture<Boolean> adoptBacklog(
+      int nodeId, List<CopiedPacket> packets, int byteCount) {
+    if (replayCountsByNodeId.getOrDefault(nodeId, 0) < MAX_BACKLOG_REPLAYS) {
+      replayFiles(nodeId, null);
+    }
+    spool.adoptedBytes.addAndGet(byteCount);
+    long receivedAtNanos = scheduler.getNowNanos() - Spool.UNKNOWN_AGE_NANOS;
+    return spool
+        .replaySegment(Partition.UNOPENED, new SpoolFile.Segment(packets, receivedAtNanos))
+        .whenComplete((remaining, error) -> spool.adoptedBytes.addAndGet(-byteCount))
+        .thenApply(List::isEmpty);
   }
 
   private void recordListing(int nodeId, PacketCopyCall.Result result) {

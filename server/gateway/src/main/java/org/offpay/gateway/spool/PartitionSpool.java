@@ -6,12 +6,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.offpay.gateway.budget.ByteBudget;
 import org.offpay.gateway.budget.WorkClass;
@@ -276,7 +274,10 @@ final class PartitionSpool {
         reportError(
             file + " is damaged; replaying the " + content.packets().size() + " readable packets");
       }
-      Futures.collectResults(file.splitContent(content).stream().map(this::replaySegment).toList())
+      Futures.collectResults(
+              file.splitContent(content).stream()
+                  .map(segment -> spool.replaySegment(partition, segment))
+                  .toList())
           .thenApply(parts -> parts.stream().flatMap(List::stream).toList())
           .exceptionally(error -> content.packets())
           .thenAcceptAsync(remaining -> finishReplay(file, content, remaining), scheduler);
@@ -293,21 +294,6 @@ final class PartitionSpool {
       file.isDamageCounted = true;
       spool.damagedFileCount.incrementAndGet();
     }
-  }
-
-  /** Returns the packets that must stay, with their time of receipt. */
-  private CompletableFuture<List<CopiedPacket>> replaySegment(SpoolFile.Segment segment) {
-    IdentityHashMap<byte[], CopiedPacket> records = new IdentityHashMap<>();
-    segment.packets().forEach(record -> records.put(record.packet(), record));
-    Function<byte[], CopiedPacket> findRecord = packet -> requireNonNull(records.get(packet));
-    return spool
-        .replayer
-        .replayPackets(
-            partition,
-            segment.packets().stream().map(CopiedPacket::packet).toList(),
-            segment.receivedAtNanos(),
-            packet -> findRecord.apply(packet).minReceivedAtMillis())
-        .thenApply(remaining -> remaining.stream().map(findRecord).toList());
   }
 
   private void finishReplay(

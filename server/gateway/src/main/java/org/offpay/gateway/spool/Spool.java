@@ -1,11 +1,14 @@
 package org.offpay.gateway.spool;
 
+import static java.util.Objects.requireNonNull;
+
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -13,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.offpay.gateway.budget.ByteBudget;
@@ -213,6 +217,21 @@ public final class Spool implements AutoCloseable {
   @Override
   public void close() throws IOException {
     resources.close();
+  }
+
+  /** Returns the packets that must stay, with their time of receipt. */
+  CompletableFuture<List<CopiedPacket>> replaySegment(
+      Partition partition, SpoolFile.Segment segment) {
+    IdentityHashMap<byte[], CopiedPacket> records = new IdentityHashMap<>();
+    segment.packets().forEach(record -> records.put(record.packet(), record));
+    Function<byte[], CopiedPacket> findRecord = packet -> requireNonNull(records.get(packet));
+    return replayer
+        .replayPackets(
+            partition,
+            segment.packets().stream().map(CopiedPacket::packet).toList(),
+            segment.receivedAtNanos(),
+            packet -> findRecord.apply(packet).minReceivedAtMillis())
+        .thenApply(remaining -> remaining.stream().map(findRecord).toList());
   }
 
   Scheduler getScheduler(Partition partition) {

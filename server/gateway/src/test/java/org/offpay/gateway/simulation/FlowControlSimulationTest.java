@@ -175,6 +175,32 @@ class FlowControlSimulationTest {
     assertThat(countDecided(paymentIds)).isEqualTo(48_000);
   }
 
+  /** After 1 s the hang-ups wait for capacity, and after 20 s for their shard. */
+  @ParameterizedTest
+  @CsvSource({"1", "20"})
+  void oneShardDown_gatewayDiesWithHangUps_otherSettlesThemAndStaysOpen(int uptimeSeconds) {
+    region = new SimulatedRegion(directory, 2, new Random(SEED));
+    shard = region.shards.get(0);
+    region.addGateways(2, 2_000);
+    region.runLoad(0, 1);
+    region.shards.get(1).isDown = true;
+    List<Long> paymentIds = hangUpAtGateway0(12);
+    region.runLoad(0, uptimeSeconds);
+    region.gateways.get(0).isRunning = false;
+
+    region.runLoad(0, 25);
+    assertThat(countDecided(paymentIds)).isEqualTo(6_000);
+    for (int second = 0; second < 10; second++) {
+      region.runLoad(0, 1);
+      assertThat(region.gateways.get(1).acceptsConnections()).isTrue();
+    }
+
+    shard = region.shards.get(1);
+    shard.isDown = false;
+    region.runLoad(0, 30);
+    assertThat(countDecided(paymentIds)).isEqualTo(6_000);
+  }
+
   @Test
   void addedGateways_saturatedShard_convergeToEqualShares() {
     shard.paymentsPerSecond = 10_000;
@@ -367,7 +393,7 @@ class FlowControlSimulationTest {
           .get(0)
           .uploadPackets(
               paymentIds.subList(start, start + 1_000).stream()
-                  .map(id -> SimulatedCpu.createPacket(id, 0))
+                  .map(id -> SimulatedCpu.createPacket(id, (int) (id % region.shards.size())))
                   .toList(),
               new SimulatedGateway.Sender(false, 0, (results, retryAfterSeconds) -> {}));
     }
