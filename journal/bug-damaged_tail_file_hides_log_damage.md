@@ -8,7 +8,9 @@ took it for intact, and ten receipts were lost.
 **Cause.** A `tail` that was empty or failed its checksum counted as no evidence of loss.
 
 **Fix.** It counts as an unknown loss unless the recovery record of this boot vouches for the log. The file is created atomically with
-content, so an empty one is damaged too. A missing one still looks like a replica of 0.6.0.
+content, so an empty one is damaged too.
+A missing one still looked like a replica of 0.6.0, as a second independent model showed (`missing_tail_file_hides_log_damage`), so an empty
+`tail.marker` now records that it existed. If both are deleted, nothing on the disk shows it.
 
 **Test.** `RecoveryTest.start_rebootedWithAShortLogAndADamagedTail_*`, which fails without the fix. The script failed before and passes.
 

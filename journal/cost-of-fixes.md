@@ -10,7 +10,7 @@ killed at 3 s, paused at 16 s and cut off at 26 s, each for 5 s. Runs alternated
 | Upload p99, ms | 763, 826, 758 | 873, 827, 788 |
 | Longest upload, ms | 3,658, 3,545, 3,643 | 3,666, 3,578, 3,713 |
 
-The medians rose by 10% for gateway CPU and 8% for p99, but the ranges overlap. First copies and `phones.json` were not timed.
+The medians rose by 10% for gateway CPU and 8% for p99, but the ranges overlap.
 
 ## With the strict checks
 
@@ -52,3 +52,17 @@ All runs passed, those of 4186fb5b with no exemption used.
 | Longest upload, ms | 1,591, 2,564, 3,451 | 4,215, 3,547, 3,703 |
 
 The medians rose by 13% for gateway CPU, 12% for node CPU and 19% for p99.
+
+## First copies and phones
+
+`first-copies-100k.json` with 2 gateways and `phones.json` with 4, on the same kind of machine and without faults. All runs passed.
+
+| CPU per new payment, us | 0.6.0 | 1722059c |
+|---|--:|--:|
+| First copies: gateways | 41.6, 40.4, 42.1 | 45.6, 41.5, 43.9 |
+| First copies: nodes | 10.4, 9.6, 9.6 | 13.4, 11.1, 12.7 |
+| Phones: gateways | 311, 280, 275 | 286, 293, 285 |
+| Phones: nodes | 58.6, 58.8, 57.7 | 65.6, 62.9, 61.5 |
+
+The median sum rose from 51.7 to 56.6 us for first copies (9%), mostly on the nodes, and from 339 to 352 us for phones (4%, within the range).
+The p99 was 133 to 134 ms against 129 to 134 for first copies, and 144 to 146 against 145 to 147 for phones.

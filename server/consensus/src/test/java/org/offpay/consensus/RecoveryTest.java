@@ -247,7 +247,7 @@ class RecoveryTest extends ClusterTestBase {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 10})
+  @ValueSource(ints = {-1, 0, 10})
   void start_rebootedWithAShortLogAndADamagedTail_countsTowardNoIntactMajority(int tailLength)
       throws IOException {
     startWithSnapshotAndSegments();
@@ -260,7 +260,11 @@ class RecoveryTest extends ClusterTestBase {
     node2.deleteRecoveryRecord();
     List<Path> segments = node2.listFiles("log");
     Files.delete(segments.get(segments.size() - 1));
-    Files.write(node2.directory.resolve("current/tail"), new byte[tailLength]);
+    Path tail = node2.directory.resolve("current/tail");
+    Files.delete(tail);
+    if (tailLength >= 0) {
+      Files.write(tail, new byte[tailLength]);
+    }
     node3.start();
     node2.start();
 

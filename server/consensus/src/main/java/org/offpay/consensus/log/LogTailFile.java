@@ -23,6 +23,8 @@ import org.slf4j.LoggerFactory;
  * acknowledged entry either, which costs each append a second fsync.
  */
 public final class LogTailFile implements Closeable {
+  public static final String MARKER_SUFFIX = ".marker";
+
   private static final Logger logger = LoggerFactory.getLogger(LogTailFile.class);
 
   private final FileChannel channel;
@@ -31,15 +33,21 @@ public final class LogTailFile implements Closeable {
 
   public LogTailFile(Path file, Disk disk) throws IOException {
     this.disk = disk;
-    if (Files.notExists(file)) {
+    // Replicas of release 0.6.0 have neither file, so only the marker shows that the tail is lost.
+    Path marker = file.resolveSibling(file.getFileName() + MARKER_SUFFIX);
+    if (Files.notExists(file) && Files.notExists(marker)) {
       // Atomically, so that an empty file is always a damaged one.
       DurableFiles.write(file, Encoding.encodeChecksummed(EntryId.NONE::writeTo));
     }
-    tail = readTail(file);
+    if (Files.notExists(marker)) {
+      DurableFiles.write(marker, new byte[0]);
+    }
+    tail = Files.exists(file) ? readTail(file) : null;
     channel = FileIo.openOrCreate(file);
+    DurableFiles.syncParent(file);
   }
 
-  /** Is empty if the file is damaged, until the next {@link #setTail}. */
+  /** Is empty if the file is damaged or lost, until the next {@link #setTail}. */
   public Optional<EntryId> findTail() {
     return Optional.ofNullable(tail);
   }

@@ -249,7 +249,11 @@ public final class ReplicaStorage implements JRaftServiceFactory, Closeable {
   private static boolean holdsEntries(Path current) throws IOException {
     try (Stream<Path> paths = Files.walk(current)) {
       return paths.anyMatch(
-          path -> Files.isRegularFile(path) && !path.endsWith(VOTE) && !path.endsWith(TAIL));
+          path ->
+              Files.isRegularFile(path)
+                  && !path.endsWith(VOTE)
+                  && !path.endsWith(TAIL)
+                  && !path.endsWith(TAIL + LogTailFile.MARKER_SUFFIX));
     }
   }
 
