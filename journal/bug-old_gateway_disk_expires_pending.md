@@ -15,3 +15,9 @@ exactly as if the payment had never arrived.
 
 **Cost.** If any gateway restarts while a node is down, no escrow returns and late packets get `retry` until that node returns or is removed. `offpay status` and
 `OffpayNodeHoldsExpiry` name it after 30 s. Timely payments settle as before.
+
+## An outdated list of nodes
+
+`added_node_copy_misses_start_check`. An independent model, testing this fix, started a gateway with an empty disk while shard 0 had no leader. It checked only the nodes of its deployment, and a
+payment whose copy was on an added node expired. The check now ends only after shard 0 has confirmed the topology. `CopyReplayerTest.holdsExpiry_startsWithOutdatedTopology_*` failed
+without that. The cost is that a gateway that starts while shard 0 is unavailable holds the other shards' expiry until it returns.

@@ -138,7 +138,12 @@ public final class GatewayServer implements AutoCloseable {
         addResource(RequestVerifier.start(batchVerifier, ledger.getShardClient()));
     PacketCrypto crypto = new BatchPacketCrypto(batchVerifier, requestVerifier);
     CopyReplayer copyReplayer =
-        addResource(new CopyReplayer(config.gatewayId(), ledger.getShardClient(), spool));
+        addResource(
+            new CopyReplayer(
+                config.gatewayId(),
+                ledger.getShardClient(),
+                spool,
+                ledger.getTopologyWatcher()::refresh));
     NodeCopies nodeCopies =
         new NodeCopies(
             config.gatewayId(), ledger.getShardClient(), copyReplayer::holdsExpiry, new Random());

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.offpay.cluster.config.Topology;
@@ -43,6 +44,7 @@ public final class CopyReplayer implements AutoCloseable {
   private final ShardClient client;
   private final Scheduler scheduler;
   private final Spool spool;
+  private final Supplier<CompletableFuture<?>> topologyRefresher;
 
   /** The running calls of {@link #replayFiles} for each node that has any. */
   private final Map<Integer, Integer> replayCountsByNodeId = new HashMap<>();
@@ -62,6 +64,9 @@ public final class CopyReplayer implements AutoCloseable {
    */
   private boolean isCheckingCopies = true;
 
+  /** The topology at the start may lack nodes that hold copies. Null until the first poll. */
+  private @Nullable CompletableFuture<?> topologyRefresh;
+
   private long knownDamageCount;
   private Topology knownTopology;
 
@@ -71,7 +76,15 @@ public final class CopyReplayer implements AutoCloseable {
       copies -> CompletableFuture.completedFuture(false);
   private volatile boolean isClosed;
 
-  public CopyReplayer(int gatewayId, ShardClient client, Spool spool) {
+  /**
+   * {@code topologyRefresher} completes once shard 0 has confirmed the topology of {@code client}.
+   */
+  public CopyReplayer(
+      int gatewayId,
+      ShardClient client,
+      Spool spool,
+      Supplier<CompletableFuture<?>> topologyRefresher) {
+    this.topologyRefresher = topologyRefresher;
     this.client = client;
     this.spool = spool;
     scheduler = client.getScheduler();
@@ -156,13 +169,19 @@ public final class CopyReplayer implements AutoCloseable {
   }
 
   private boolean awaitsNode() {
-    return !client.getTopology().nodes().stream()
-        .allMatch(node -> initialPartitionsByNodeId.containsKey(node.id()));
+    return topologyRefresh == null
+        || !topologyRefresh.isDone()
+        || topologyRefresh.isCompletedExceptionally()
+        || !client.getTopology().nodes().stream()
+            .allMatch(node -> initialPartitionsByNodeId.containsKey(node.id()));
   }
 
   private void pollNodes() {
     if (isClosed) {
       return;
+    }
+    if (topologyRefresh == null || topologyRefresh.isCompletedExceptionally()) {
+      topologyRefresh = topologyRefresher.get();
     }
     List<Integer> nodeIds = client.getTopology().nodes().stream().map(Topology.Node::id).toList();
     pollNode(nodeIds.get((int) (pollCount++ % nodeIds.size())));

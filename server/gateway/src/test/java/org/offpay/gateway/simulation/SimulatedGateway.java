@@ -109,7 +109,8 @@ final class SimulatedGateway implements Cluster, NodeCaller, Scheduler {
     }
     spoolReader = new SpoolReader(spoolDirectory);
     SimulatedCpu cpu = new SimulatedCpu(this, packetsPerSecond);
-    CopyReplayer replayer = new CopyReplayer(id, client, spool);
+    CopyReplayer replayer =
+        new CopyReplayer(id, client, spool, () -> CompletableFuture.completedFuture(null));
     NodeCopies nodeCopies = new NodeCopies(id, client, replayer::holdsExpiry, new Random(id));
     BacklogCopier.startCopying(client, spool, nodeCopies);
     RemoteCopies copies =

@@ -31,6 +31,7 @@ class CopyReplayerTest implements NodeCaller {
   private volatile List<Integer> copiedPartitions = List.of(0);
   private final VirtualScheduler virtualScheduler = new VirtualScheduler();
   private List<Long> backlogFileIds = List.of();
+  private CompletableFuture<Void> topologyRefresh = CompletableFuture.completedFuture(null);
   private boolean isNodeDown;
   private int nodeCount = 1;
   private int silentNodeId = -1;
@@ -44,7 +45,7 @@ class CopyReplayerTest implements NodeCaller {
     try (Spool spool = Spool.open(directory, 0, new SimpleMeterRegistry())) {
       spool.budget = ByteBudget.createForHeap();
       client = new ShardClient(this, spool.scheduler, createTopology(2));
-      replayer = new CopyReplayer(0, client, spool);
+      replayer = new CopyReplayer(0, client, spool, () -> topologyRefresh);
       replayer.startPolling(copies -> CompletableFuture.completedFuture(true));
       assertShard0IsHeldUntilCopiesAreGone();
 
@@ -172,6 +173,26 @@ class CopyReplayerTest implements NodeCaller {
     assertThat(replayer.holdsExpiry(0)).isFalse();
   }
 
+  @Test
+  void holdsExpiry_startsWithOutdatedTopology_waitsForShard0AndTheAddedNode(@TempDir Path directory)
+      throws IOException {
+    copiedPartitions = List.of();
+    topologyRefresh = CompletableFuture.failedFuture(new IOException("shard 0 has no leader"));
+    startInVirtualTime(directory);
+    assertThat(replayer.holdsExpiry(0)).isTrue();
+
+    nodeCount = 2;
+    silentNodeId = 1;
+    client.updateTopology(createTopology(1));
+    topologyRefresh = CompletableFuture.completedFuture(null);
+    virtualScheduler.runForSeconds(60);
+    assertThat(replayer.holdsExpiry(0)).isTrue();
+
+    silentNodeId = -1;
+    virtualScheduler.runForSeconds(2);
+    assertThat(replayer.holdsExpiry(0)).isFalse();
+  }
+
   private void replayDamagedFile(Spool spool, Path directory) throws IOException {
     try (var files = Files.newDirectoryStream(directory, "*.spool")) {
       Files.writeString(files.iterator().next(), "damaged");
@@ -206,7 +227,7 @@ class CopyReplayerTest implements NodeCaller {
     Spool spool = new Spool(directory, 0, registry, virtualScheduler, () -> {});
     spool.budget = ByteBudget.createForHeap();
     client = new ShardClient(this, virtualScheduler, createTopology(1));
-    replayer = new CopyReplayer(0, client, spool);
+    replayer = new CopyReplayer(0, client, spool, () -> topologyRefresh);
     replayer.startPolling(copies -> CompletableFuture.completedFuture(true));
     virtualScheduler.runForSeconds(1);
     return spool;
