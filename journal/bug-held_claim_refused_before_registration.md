@@ -18,3 +18,7 @@ customer, so the claim stays listed and is not paid. The bank can vouch for the 
 failed before and passes.
 
 **Cost.** One query in entry format 5. During the recovery period the key's thief can list claims against any wallet, though none can be paid.
+
+**A gap,** `skipped_key_blocks_held_claim`, was found by another independent model, testing this fix. If two lost key replacements were repeated in reverse order, the
+earlier key never entered the wallet's history, and its claim could not be paid. A restored shard now records the key of an obsolete replacement, in one row that only this check reads.
+`ClaimsTest.checkPayerKey_*` failed without that. The reproduction was reported to fail before, and passes.

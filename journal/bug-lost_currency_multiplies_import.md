@@ -10,8 +10,21 @@ says how to set or confirm it. The API's amounts are minor units, which are righ
 prevent the change of an unconfirmed currency. A second restore keeps the mark.
 
 **Other options.** Holding every deposit until a confirmation would stop the systems of a bank whose currency was never lost. Taking any update as a
-confirmation fails for one that only changes a limit, since it sends the currency that it has read. Phones show the backup's currency until the policy returns.
+confirmation fails for one that only changes a limit, since it sends the currency that it has read.
 
 **Test.** `RestoredPolicyTest` failed with the mark disabled. The reproduction failed before and passes.
 
 **Cost.** One command after the restore of a ledger that had held no money. An optional field in the policy's API and in its document.
+
+## Gaps in the first fix
+
+Another independent model found two, testing it.
+
+- `phones_take_unconfirmed_currency`: phones adopted the backup's EUR, and a sale of 300 moved 30,000 yen. The first fix had taken that for a matter of display.
+  Gateways now withhold the bank's keys and currency until the confirmation, as they do before they have read the policy, so a phone keeps its own. Uploads still settle.
+- `corrected_currency_refused_after_restore`: the repetition of a mistaken currency confirmed it, so its correction was refused after a deposit. A repeated update now confirms nothing.
+
+`RestoredPolicyTest` and `StoredPolicyTest.applyUpdate_changesOnlyTheCurrency_*` failed with these fixes disabled. Both reproductions were reported to fail
+before. They pass once they no longer expect the keys before the confirmation.
+
+**Cost.** After the restore of a ledger that had held no money, no phone enrols or synchronizes until the operator's command.

@@ -15,8 +15,7 @@ limit by API, with the versions that it read. The repetition of lost requests re
 - Rewriting every wallet would void the unused enrolment codes. So gateways report the higher `key_version` during the recovery period, in which a shard
   already accepts a future version. `lookup-batches` still has the stored one, which tells imports whether a wallet was enrolled.
 
-A request with a version that the old cluster had already replaced remains a repetition. A cluster that release 0.6.0 restored keeps its versions, because
-its tools take a `key_version` above 0 for an enrolment; there, only the commands skip.
+A request with a version that the old cluster had already replaced remains a repetition.
 
 **Further finds,** by another independent model, testing the earlier fixes:
 
@@ -30,3 +29,17 @@ fixes disabled. The first reproduction sent version 0 without reading it. One th
 
 **Cost.** A wallet read in a restored cluster takes one more call to its shard. Versions become large, and an unchanged `key_version` falls back when
 the period ends. Until a wallet's first such replacement, its version does not show a concurrent enrolment or repetition.
+
+## Gaps in the first fix
+
+A third independent model found these, testing it, and reported that each reproduction failed.
+
+- `repeated_policy_answers_lost_version`: the answer to a repetition had a lost version, so a new change that named it counted as repeated. It now has the stored version.
+- `repeated_policy_command_blocks_latest_update`: a repeated `bank policy` counted as new, and the later lost update got `version_conflict`. The two invocations are equal, so a
+  repetition needs `--former-version`; the reproduction passes only with it. Confirming the currency no longer outranks lost updates in that currency.
+- `upgraded_restore_undoes_api_lockout`: the first fix had spared clusters that release 0.6.0 restored, whose `bank register` takes a `key_version` above 0 for an
+  enrolment. They now report the higher key version too, and the policy's version plus 100 in their recovery period.
+
+`RestoredPolicyTest` failed with either of the first two fixes disabled. Only its reproduction covers the third, which needs release 0.6.0. All three pass.
+
+**Cost.** In the recovery period of such a cluster, release 0.6.0's `bank register` fails after registering until the tools are upgraded, and a policy update takes 101 commits.

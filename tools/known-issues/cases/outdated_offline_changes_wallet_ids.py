@@ -21,7 +21,9 @@ if not IS_CONTROL:
     shutil.rmtree(cluster.directory / "offline")
     shutil.move(directory / "outdated", cluster.directory / "offline")
 
-client = TicketClient(restore_cluster(cluster, directory / "backup"), os.devnull)
+cluster = restore_cluster(cluster, directory / "backup")
+cluster.run_command("bank", "policy", "--currency", "EUR", "--minor-unit-digits", 2, check=True)
+client = TicketClient(cluster, os.devnull)
 repeated = [client.register_wallet(seller.reference, key=seller.key) for seller in sellers]
 report_violations(
     [

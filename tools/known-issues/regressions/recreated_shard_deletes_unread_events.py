@@ -17,6 +17,7 @@ for command in reversed(commands) if IS_CONTROL else commands:
     cluster.run_command(*command, check=True)
 
 restored = restore_cluster(cluster, backup_directory, "--grace-period", "1s")
+restored.run_command("bank", "policy", "--currency", "EUR", "--minor-unit-digits", 2, check=True)
 client = TicketClient(restored, os.devnull)
 restored.run_command(
     "bank", "policy", "--lifetime", "3s", "--grace", "3s", "--retention", "1s", check=True

@@ -19,6 +19,21 @@ class StoredPolicyTest {
   }
 
   @Test
+  void applyUpdate_changesOnlyTheCurrency_confirmsItUnlessRepeated() {
+    Policy yen =
+        new Policy(
+            new Currency("JPY", 0),
+            restored.allowanceLimits(),
+            restored.retentionMillis(),
+            null,
+            true);
+
+    assertThat(restored.applyUpdate(new VersionedPolicy(3, yen)).hasConfirmedCurrency()).isFalse();
+    assertThat(restored.applyUpdate(new VersionedPolicy(1_000, yen, true)))
+        .isEqualTo(StoredPolicy.of(yen, new LostVersions(3, 1_000), true));
+  }
+
+  @Test
   void applyRestore_backupInARecoveryPeriod_keepsWhatTheFirstRestoreLeftUndecided() {
     StoredPolicy repeated = restored.applyUpdate(new VersionedPolicy(5, Policy.DEFAULT));
 

@@ -120,7 +120,7 @@ record ClaimFiling(
     byte[] payerKey = payment.payerKey().toBytes();
     AllowanceRow allowance = findAllowance(payment);
     return allowance == null
-        ? wallets.contains(payment.payer()) && keys.wasPrimaryKey(payment.payer(), payerKey)
+        ? wallets.contains(payment.payer()) && keys.wasAssignedKey(payment.payer(), payerKey)
         : Arrays.equals(payerKey, allowances.getTerms(allowance).payerKey());
   }
 

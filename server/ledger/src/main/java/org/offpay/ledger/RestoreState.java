@@ -40,13 +40,6 @@ final class RestoreState {
         Rows.read(rows, Table.FIRST_RECOVERY_FLOOR.createKey(), Long.class), point.serialFloor());
   }
 
-  /** Returns 0 after a restore by release 0.6.0, whose tools may still read key versions. */
-  long getVersionFloorMillis() {
-    return rows.get(Table.FIRST_RECOVERY_FLOOR.createKey()) == null
-        ? 0
-        : point.getRestoredAtMillis();
-  }
-
   /**
    * Takes effect when the ledger is next opened.
    *

@@ -435,7 +435,7 @@ final class Shard {
                 restore.getPoint().serialFloor(),
                 openWrites.isRecovering(),
                 restore.getPoint().getRecoveryEndMillis(),
-                openWrites.isRecovering() ? restore.getVersionFloorMillis() : 0,
+                openWrites.isRecovering() ? restore.getPoint().getRestoredAtMillis() : 0,
                 suspended.listConsumers()));
   }
 

@@ -122,6 +122,8 @@ enum Table {
   FIRST_RECOVERY_FLOOR(84),
   /** No fields: marks that the restore could not tell the shard count of every lost wallet. */
   AMBIGUOUS_WALLET_IDS(85),
+  /** Wallet, public key: marks a key whose repeated replacement a later one had made obsolete. */
+  SKIPPED_KEY(86),
   /** Archive index: the feed position of the first record after a restore. */
   FEED_GAP(55),
   /** Wallet: the bank's latest status change, on a restored shard. */

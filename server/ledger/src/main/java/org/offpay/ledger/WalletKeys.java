@@ -97,6 +97,12 @@ final class WalletKeys {
     if (isApplied(command, old)) {
       return old;
     }
+    if (publicKey != null
+        && command.expectedKeyVersion() < old.keyVersion()
+        && openWrites.isEnabled()
+        && format.isAtLeast(EntryFormat.V5)) {
+      rows.put(Table.SKIPPED_KEY.createKey(publicKey, wallet.value()), Table.NO_VALUE);
+    }
     if (!isVersionLost(old, command.expectedKeyVersion())) {
       WalletRequests.requireKeyVersion(old, command.expectedKeyVersion());
     }
@@ -163,9 +169,15 @@ final class WalletKeys {
   }
 
   /** Returns whether {@code publicKey} is or was the primary key of a registered wallet. */
-  boolean wasPrimaryKey(WalletId wallet, byte[] publicKey) {
+  private boolean wasPrimaryKey(WalletId wallet, byte[] publicKey) {
     return Arrays.equals(wallets.getProfile(wallet).publicKey(), publicKey)
         || findFormerKey(wallet, publicKey) != null;
+  }
+
+  /** Also counts a key that the bank has named for a version which the wallet had passed. */
+  boolean wasAssignedKey(WalletId wallet, byte[] publicKey) {
+    return wasPrimaryKey(wallet, publicKey)
+        || rows.get(Table.SKIPPED_KEY.createKey(publicKey, wallet.value())) != null;
   }
 
   DeviceRecord revokeDevice(RevokeDevice command) {

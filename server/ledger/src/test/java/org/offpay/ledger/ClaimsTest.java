@@ -310,6 +310,18 @@ class ClaimsTest {
   }
 
   @Test
+  void checkPayerKey_replacementsRepeatedInReverseOrder_acceptsTheEarlierKey() {
+    HoldClaim hold = createHold(restored.createPayment(restored.lost, 0, 60));
+    shard.call(new ReplaceKey(restored.payer, 1, null));
+
+    shard.assertRefused(
+        new ReplaceKey(restored.payer, 0, restored.lost.payerKey()), RefusalCode.STALE_KEY_VERSION);
+
+    assertThat(shard.call(new CheckPayerKey(hold.claim()))).isTrue();
+    assertThat(shard.readWallet(restored.payer).profile().publicKey()).isNull();
+  }
+
+  @Test
   void holdClaim_receiptWhoseSerialAnotherPaymentHasTaken_isListed() {
     TestPayment settled = restored.createPayment(restored.surviving, 0, 30);
     fileClaim(settled, Outcome.SETTLED);

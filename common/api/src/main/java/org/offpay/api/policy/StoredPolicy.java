@@ -67,20 +67,25 @@ public record StoredPolicy(
         hasHeldMoney && hasConfirmedCurrency());
   }
 
-  /** Returns the content after {@code update}. A new policy outranks every lost one. */
+  /**
+   * Returns the content after {@code update}. A new policy outranks every lost one, unless it only
+   * states the currency. A repeated change of the currency confirms nothing: another may follow.
+   */
   public StoredPolicy applyUpdate(VersionedPolicy update) {
     Policy next = update.policy();
     boolean confirmsCurrency = Boolean.TRUE.equals(update.currencyConfirmed());
+    boolean isConfirmed = hasConfirmedCurrency() || confirmsCurrency;
     LostVersions repeated = findLostVersionsFrom(update.version());
-    LostVersions remaining = null;
     if (repeated != null) {
-      remaining = new LostVersions(repeated.start() + 1, repeated.end());
-    } else if (confirmsCurrency && next.equals(toPolicy())) {
-      remaining = lostVersions;
+      return of(next, new LostVersions(repeated.start() + 1, repeated.end()), isConfirmed);
     }
+    boolean keepsLimits =
+        next.equals(
+            new Policy(
+                next.currency(), allowanceLimits, retentionMillis, guarantee, sealingTickets));
     return of(
         next,
-        remaining,
-        hasConfirmedCurrency() || confirmsCurrency || !next.currency().equals(currency));
+        confirmsCurrency && keepsLimits ? lostVersions : null,
+        isConfirmed || !next.currency().equals(currency));
   }
 }

@@ -81,6 +81,12 @@ final class PolicyCommand extends BankApiCommand {
           "Issue sealing tickets with allowances. Sellers need wallets of 0.5.0 or later.")
   private @Nullable Boolean sealingTickets;
 
+  @Option(
+      names = "--former-version",
+      paramLabel = "N",
+      description = "Repeat a change that a restore lost. N is the version that it printed.")
+  private @Nullable Long formerVersion;
+
   @ArgGroup(exclusive = false)
   private @Nullable GuaranteeOptions guarantee;
 
@@ -111,8 +117,16 @@ final class PolicyCommand extends BankApiCommand {
 
   @Override
   protected void runCommand(BankSession bank) throws IOException {
+    Policy changed = applyOptions(bank, bank.policy().policy());
+    VersionedPolicy result =
+        formerVersion == null
+            ? applyNewChange(bank, changed)
+            : bank.execute(BankCalls.updatePolicy(formerVersion - 1, changed));
+    output.printResult(result, formatPolicy(result));
+  }
+
+  private VersionedPolicy applyNewChange(BankSession bank, Policy changed) throws IOException {
     VersionedPolicy result = bank.policy();
-    Policy changed = applyOptions(bank, result.policy());
     if (currencyCode != null && !bank.hasConfirmedCurrency()) {
       result =
           bank.execute(
@@ -121,22 +135,9 @@ final class PolicyCommand extends BankApiCommand {
     // After a restore, even the backup's value must be stored, to outrank a lost update.
     if (!changed.equals(result.policy())
         || (hasLimitOptions() && RecoveryItems.isRecovering(bank))) {
-      result = bank.execute(BankCalls.updatePolicy(selectVersion(bank, result), changed));
+      result = bank.execute(BankCalls.updatePolicy(result.version(), changed));
     }
-    output.printResult(result, formatPolicy(result));
-  }
-
-  /**
-   * Skips the versions that a repeated update may name after a restore by release 0.6.0, so that
-   * none overrides this one.
-   */
-  private static long selectVersion(BankSession bank, VersionedPolicy current) throws IOException {
-    // A later release's restore continues at its time in milliseconds, above every lost version.
-    boolean isRenumbered = current.version() > Integer.MAX_VALUE;
-    return current.version()
-        + (!isRenumbered && RecoveryItems.isRecovering(bank)
-            ? VersionedPolicy.MAX_LOST_VERSION_COUNT
-            : 0);
+    return result;
   }
 
   private boolean hasAmountOptions() {

@@ -43,6 +43,7 @@ final class BackupRestoreCommand implements Callable<Integer> {
       copy the *.spool files in the data directory of each into a new gateway's 'data/spool'.
       The root key was copied to %s, which replaces %s: move it to offline storage.
       The ledger feed continues at cursor %s.
+      If the backup predates the first deposit, confirm the currency with 'offpay bank policy --currency'.
       Admit phones, and have the bank's systems repeat their applied requests since that time,
       in any order. Run 'offpay bank claims pay --all' until nothing is open.""";
 

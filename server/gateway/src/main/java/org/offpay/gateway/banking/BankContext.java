@@ -37,7 +37,7 @@ public record BankContext(
   public static final Problem UNCONFIRMED =
       Problem.of(
           ErrorCode.UNAVAILABLE,
-          "this gateway has not read the bank's policy, keys and revocations since its start");
+          "this gateway has not read the bank's policy, keys and revocations since its start, or a restore has left the currency unconfirmed");
 
   private static final long AVAILABLE_TIMEOUT_MILLIS = 2_000;
 

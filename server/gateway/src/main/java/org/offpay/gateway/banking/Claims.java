@@ -113,7 +113,7 @@ public record Claims(BankContext bank, Policies policies) {
               if (!hasPayerKey) {
                 throw new RefusalException(
                     RefusalCode.PAYMENT_NOT_ELIGIBLE,
-                    "its key %s has never been that of wallet %s; repeat the lost registration or enrolment"
+                    "its key %s has never been that of wallet %s; repeat the lost registration, enrolment or key replacement, even an obsolete one"
                         .formatted(payment.payerKey(), payment.payer()));
               }
               return executeFiling(command);

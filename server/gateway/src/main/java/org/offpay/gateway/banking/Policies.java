@@ -78,14 +78,19 @@ public final class Policies {
     return findBankInfo().orElseThrow(() -> new ApiException(BankContext.UNCONFIRMED));
   }
 
-  /** Returns nothing until the cluster has confirmed this gateway's policy and keys. */
+  /** Returns nothing until the cluster has confirmed this gateway's policy, currency and keys. */
   public Optional<BankInfo> findBankInfo() {
     if (cachedInfo == null
         && (document.findConfirmed().isEmpty() || bank.getKeyWatcher().findConfirmed().isEmpty())) {
       return Optional.empty();
     }
     OnlineKeys keys = bank.getKeys();
-    Policy policy = getCachedPolicy();
+    VersionedPolicy version = getCachedVersion();
+    // A phone would enter amounts in a currency that is about to be replaced.
+    if (Boolean.FALSE.equals(version.currencyConfirmed())) {
+      return Optional.empty();
+    }
+    Policy policy = version.policy();
     CachedInfo cached = cachedInfo;
     if (cached == null || !cached.keys().equals(keys) || !cached.policy().equals(policy)) {
       cached =
@@ -105,6 +110,27 @@ public final class Policies {
   /** Reads the latest committed version. */
   public CompletableFuture<VersionedPolicy> readPolicy() {
     return document.refresh().thenApply(Policies::describeVersion);
+  }
+
+  /**
+   * As {@link #readPolicy}, with the version that a new update must name. A restore by release
+   * 0.6.0 has kept the backup's, whereas later ones continue at their time in milliseconds.
+   */
+  public CompletableFuture<VersionedPolicy> readPolicyForUpdate() {
+    return readPolicy()
+        .thenCompose(
+            latest ->
+                !bank.isRestored() || latest.version() > Integer.MAX_VALUE
+                    ? completedFuture(latest)
+                    : checkIsRecovering()
+                        .thenApply(
+                            isRecovering ->
+                                new VersionedPolicy(
+                                    latest.version()
+                                        + (isRecovering
+                                            ? VersionedPolicy.MAX_LOST_VERSION_COUNT
+                                            : 0),
+                                    latest.policy())));
   }
 
   private static VersionedPolicy describeVersion(Versioned<StoredPolicy> stored) {
@@ -187,15 +213,18 @@ public final class Policies {
 
   private CompletableFuture<VersionedPolicy> storePolicy(
       Versioned<StoredPolicy> current, VersionedPolicy update, byte[] requestDigest) {
-    VersionedPolicy updated = new VersionedPolicy(update.version() + 1, update.policy());
+    VersionedPolicy updated =
+        new VersionedPolicy(selectAnsweredVersion(current, update.version()), update.policy());
     boolean isRepeated = current.value().findLostVersionsFrom(update.version()) != null;
     PutDocument put =
         createPut(
             isRepeated ? current.version() : update.version(), current.value().applyUpdate(update));
-    return checkUpdate(current, put.expectedVersion(), update.policy())
+    return checkUpdate(current, put.expectedVersion(), update.policy(), isRepeated)
         .handle(
             (unused, error) ->
-                error == null || describeVersion(current).equals(updated)
+                error == null
+                        || describeVersion(current)
+                            .equals(new VersionedPolicy(update.version() + 1, update.policy()))
                     ? null
                     : FinalRefusals.requireRefusal(error))
         .thenCompose(
@@ -208,15 +237,31 @@ public final class Policies {
         .thenApply(adoptions -> updated);
   }
 
+  /** A new update may name the version in the answer, so that must not be a lost one. */
+  private static long selectAnsweredVersion(Versioned<StoredPolicy> current, long replacedVersion) {
+    if (current.value().findLostVersionsFrom(replacedVersion) != null) {
+      return current.version() + 1;
+    }
+    StoredPolicy.LostVersions lost = current.value().lostVersions();
+    return lost != null && replacedVersion < lost.end() ? current.version() : replacedVersion + 1;
+  }
+
   /** A {@link RefusalException} from here becomes the final answer to the update. */
   private CompletableFuture<?> checkUpdate(
-      Versioned<StoredPolicy> current, long expectedVersion, Policy next) {
+      Versioned<StoredPolicy> current, long expectedVersion, Policy next, boolean isRepeated) {
     return Futures.captureError(
         () -> {
           if (current.version() != expectedVersion) {
             throw new RefusalException(
                 RefusalCode.VERSION_CONFLICT,
                 "the policy is at version " + current.version() + ", not " + expectedVersion);
+          }
+          if (isRepeated
+              && current.value().hasConfirmedCurrency()
+              && !next.currency().equals(current.value().currency())) {
+            throw new RefusalException(
+                RefusalCode.VERSION_CONFLICT,
+                "the update is from before a restore, and has another currency than the confirmed one");
           }
           return checkGuaranteeChange(current.value().guarantee(), next.guarantee())
               .thenCompose(unused -> checkCurrencyChange(current.value(), next.currency()))

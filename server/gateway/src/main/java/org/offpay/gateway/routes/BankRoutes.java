@@ -44,7 +44,7 @@ final class BankRoutes {
         request ->
             request.findParameter(Parameter.CACHED).orElse(false)
                 ? CompletableFuture.completedFuture(bank.policies().getCachedVersion())
-                : bank.policies().readPolicy());
+                : bank.policies().readPolicyForUpdate());
     routes.addRoute(
         BankEndpoints.UPDATE_POLICY, request -> bank.policies().updatePolicy(request.parseBody()));
     routes.addRoute(

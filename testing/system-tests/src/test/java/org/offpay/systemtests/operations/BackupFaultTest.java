@@ -314,12 +314,14 @@ class BackupFaultTest {
             LocalCluster.start(
                 new LocalClusterOptions(1, 1),
                 Restores.of(secondBackup, test.getCluster(), "--shards=3"));
-        SampleBank bank = new SampleBank(restored.getDirectory())) {
+        ApiClient bank =
+            GatewayClients.load(restored.getDirectory().configFile())
+                .createBankClient()
+                .withRetryTimeout(TestCluster.TIMEOUT)) {
       for (int index = 0; index < 8; index++) {
         String reference = "lost-" + index;
         assertThat(
-                bank.getBankApi()
-                    .execute(BankCalls.registerWallet(new Registration(reference, reference, null)))
+                bank.execute(BankCalls.registerWallet(new Registration(reference, reference, null)))
                     .wallet()
                     .shard())
             .isEqualTo(RegisterWallet.selectShard(reference, 3));

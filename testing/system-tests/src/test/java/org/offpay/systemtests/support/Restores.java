@@ -7,14 +7,21 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.offpay.admin.ClusterDirectory;
+import org.offpay.admin.GatewayClients;
 import org.offpay.admin.ServerId;
 import org.offpay.admin.backup.BackupWriter;
 import org.offpay.admin.provision.ClusterLayout;
+import org.offpay.api.bank.TransactionRequest;
+import org.offpay.api.policy.VersionedPolicy;
+import org.offpay.client.ApiClient;
+import org.offpay.client.BankCalls;
 import org.offpay.crypto.keyring.KeyFiles;
 import org.offpay.crypto.keyring.KeyRingDocument;
 import org.offpay.crypto.keyring.OnlineKeys;
 import org.offpay.localcluster.LocalCluster;
 import org.offpay.localcluster.LocalClusterOptions;
+import org.offpay.localcluster.sample.SampleBank;
+import org.offpay.protocol.WalletId;
 import org.offpay.protocol.crypto.PortableCryptoProvider;
 
 /** Runs {@code offpay backup restore} for the layout of a local cluster. */
@@ -27,10 +34,28 @@ public record Restores(Path backup, Path offlineDirectory, List<String> options)
   /** Writes a cluster that is restored from the backup of a new bank. */
   public static void writeRestoredBank(ClusterDirectory directory, ClusterLayout layout)
       throws IOException {
-    try (LocalCluster original = LocalCluster.start(new LocalClusterOptions(1, 1))) {
+    try (LocalCluster original = LocalCluster.start(new LocalClusterOptions(1, 1));
+        SampleBank bank = new SampleBank(original.getDirectory())) {
+      // A backup without a deposit would leave the currency unconfirmed.
+      WalletId wallet = bank.createWallet("first").id();
+      bank.getBankApi().execute(BankCalls.depositFunds(TransactionRequest.of(wallet, 1, "first")));
       Path backup = original.getDirectory().getPath().resolve("backup");
       BackupWriter.writeBackup(original.getAdmin(), backup);
       of(backup, original, "--shards=" + layout.shardCount()).writeCluster(directory, layout);
+    }
+  }
+
+  /** Confirms the currency if the restore of {@code cluster} may have lost it. */
+  public static void confirmCurrency(LocalCluster cluster) throws IOException {
+    try (ApiClient client =
+        GatewayClients.load(cluster.getDirectory().configFile())
+            .createBankClient()
+            .withRetryTimeout(TestCluster.TIMEOUT)) {
+      VersionedPolicy current = client.execute(BankCalls.getPolicy());
+      if (current.currencyConfirmed() != null) {
+        client.execute(
+            BankCalls.updatePolicy(new VersionedPolicy(current.version(), current.policy(), true)));
+      }
     }
   }
 

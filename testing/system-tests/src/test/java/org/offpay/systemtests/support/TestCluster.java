@@ -113,6 +113,7 @@ public final class TestCluster implements BeforeEachCallback, AfterEachCallback 
     LocalCluster restored = LocalCluster.start(options, Restores.of(backup, cluster));
     cluster.close();
     cluster = restored;
+    Restores.confirmCurrency(cluster);
     reconnectBank();
   }
 

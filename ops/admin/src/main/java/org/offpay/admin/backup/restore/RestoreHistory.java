@@ -6,7 +6,11 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 import org.offpay.cluster.config.ConfigCodec;
+import org.offpay.cluster.config.ConfigException;
+import org.offpay.ledger.api.Cbor;
 
 /** The offline directory's list of restores, which a backup from before them does not have. */
 record RestoreHistory(List<Restore> restores) {
@@ -28,15 +32,32 @@ record RestoreHistory(List<Restore> restores) {
     }
   }
 
+  /** The file's content. A damaged serial floor would be inherited by every later restore. */
+  record Stored(List<Restore> restores, @Nullable Long checksum) {}
+
   static RestoreHistory readFrom(Path offlineDirectory) {
     Path file = offlineDirectory.resolve(FILE_NAME);
-    return Files.exists(file)
-        ? ConfigCodec.read(file, RestoreHistory.class)
-        : new RestoreHistory(List.of());
+    if (!Files.exists(file)) {
+      return new RestoreHistory(List.of());
+    }
+    Stored stored = ConfigCodec.read(file, Stored.class);
+    RestoreHistory history = new RestoreHistory(stored.restores());
+    if (stored.checksum() != null && stored.checksum() != history.computeChecksum()) {
+      throw new ConfigException(
+          file
+              + " is damaged: replace it with its copy in the latest offline directory or in the backup's restore-records");
+    }
+    return history;
   }
 
   void writeTo(Path offlineDirectory) throws IOException {
-    ConfigCodec.write(offlineDirectory.resolve(FILE_NAME), this);
+    ConfigCodec.write(offlineDirectory.resolve(FILE_NAME), new Stored(restores, computeChecksum()));
+  }
+
+  private long computeChecksum() {
+    CRC32C checksum = new CRC32C();
+    checksum.update(Cbor.encode(restores));
+    return checksum.getValue();
   }
 
   RestoreHistory addRestore(Restore restore) {

@@ -10,7 +10,7 @@ public record ReadRestoreStatus() implements Query<ReadRestoreStatus.Result> {
    * @param serialFloor the restore skipped all feed positions below it; 0 without a restore
    * @param isRecovering whether a write may be the repetition of a lost one
    * @param versionFloorMillis the time from which new key versions derive; 0 outside the recovery
-   *     period, and after a restore by release 0.6.0 or earlier
+   *     period
    */
   public record Result(
       long serialFloor,
