@@ -37,3 +37,8 @@ An independent model, testing this fix, found two faults.
   replayed like one of the gateway's own spool, which moves the undecided packets.
 
 Both cases of `FlowControlSimulationTest.oneShardDown_gatewayDiesWithHangUps_*` failed without the fix, and both scripts pass with it. The cost is that moved hang-ups are usually verified twice, like `pending` packets.
+
+## With a backlog of junk
+
+`junk_backlog_starves_uploads`. The same model showed that one address's junk became urgent too, and 26% of other clients' packets were refused. A backlog is now urgent only while most replayed packets
+verify. Its source would be a worse test, because many phones share a carrier's address. `FlowControlSimulationTest.junkHangUps_*` failed without that. A flood of valid copies can still become urgent.

@@ -21,6 +21,9 @@ final class PacketScheduler {
   /** A partial batch starts this long before the next dispatch. */
   static final long BATCH_LEAD_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
 
+  /** Within about this many packets, {@link #junkSurplus} follows a change of the backlog. */
+  private static final int MAX_JUNK_SURPLUS = 1_024;
+
   private final Cluster cluster;
   private final Scheduler scheduler;
   private final Workers workers;
@@ -36,6 +39,9 @@ final class PacketScheduler {
   private int runningBatchCount;
   private boolean isFlushScheduled;
   private boolean isFlushing;
+
+  /** The recently replayed packets that failed their verification, less the others. */
+  private int junkSurplus;
 
   /** {@code overloadListener} runs when the workers or a shard lack the capacity for an upload. */
   PacketScheduler(
@@ -118,8 +124,9 @@ final class PacketScheduler {
     }
   }
 
+  /** A backlog that is mostly junk never becomes urgent. */
   synchronized void setReplayUrgent(boolean isUrgent) {
-    queue.isReplayUrgent = isUrgent;
+    queue.isReplayUrgent = isUrgent && junkSurplus <= 0;
   }
 
   synchronized int getActiveCount() {
@@ -223,7 +230,13 @@ final class PacketScheduler {
       }
     }
     synchronized (this) {
-      tasks.forEach(task -> startedTasks.remove(task.key));
+      for (PacketTask task : tasks) {
+        startedTasks.remove(task.key);
+        if (task.submission.isSpooled) {
+          junkSurplus += task.shard < 0 ? 1 : -1;
+        }
+      }
+      junkSurplus = Math.max(-MAX_JUNK_SURPLUS, Math.min(MAX_JUNK_SURPLUS, junkSurplus));
     }
     tasks.forEach(task -> publishResult(task, nowNanos));
   }

@@ -202,6 +202,20 @@ class FlowControlSimulationTest {
   }
 
   @Test
+  void junkHangUps_backlogIsOld_leaveHonestLoadItsHalf() {
+    region.addGateways(1, 3_000);
+    for (long firstId = -48_000; firstId < 0; firstId += 1_000) {
+      hangUpAtGateway0(
+          LongStream.range(firstId, firstId + 1_000)
+              .mapToObj(id -> SimulatedCpu.createPacket(id, 0))
+              .toList());
+    }
+    region.runLoad(1_200, 6);
+
+    assertThat(region.runLoad(1_200, 4)).isGreaterThan(1_000);
+  }
+
+  @Test
   void addedGateways_saturatedShard_convergeToEqualShares() {
     shard.paymentsPerSecond = 10_000;
     region.addGateways(2, FAST_GATEWAY_RATE);
@@ -388,16 +402,20 @@ class FlowControlSimulationTest {
     List<Long> paymentIds =
         LongStream.range(0, 1_000L * uploadCount).mapToObj(index -> (1 << 24) + index).toList();
     for (int start = 0; start < paymentIds.size(); start += 1_000) {
-      region
-          .gateways
-          .get(0)
-          .uploadPackets(
-              paymentIds.subList(start, start + 1_000).stream()
-                  .map(id -> SimulatedCpu.createPacket(id, (int) (id % region.shards.size())))
-                  .toList(),
-              new SimulatedGateway.Sender(false, 0, (results, retryAfterSeconds) -> {}));
+      hangUpAtGateway0(
+          paymentIds.subList(start, start + 1_000).stream()
+              .map(id -> SimulatedCpu.createPacket(id, (int) (id % region.shards.size())))
+              .toList());
     }
     return paymentIds;
+  }
+
+  private void hangUpAtGateway0(List<byte[]> packets) {
+    region
+        .gateways
+        .get(0)
+        .uploadPackets(
+            packets, new SimulatedGateway.Sender(false, 0, (results, retryAfterSeconds) -> {}));
   }
 
   private long countDecided(List<Long> paymentIds) {
