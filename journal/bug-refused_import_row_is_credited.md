@@ -13,4 +13,7 @@ and a dry run reports the others.
 
 **Test.** `RestoredBankTest.importWallets_refusedFormerWallet_*` failed with the fix disabled. The reproduction was reported to fail before, and passes once it confirms the currency of its empty backup.
 
-**Cost.** One more request for each batch in a recovery period. A dry run of `import-wallets` asks shard 0 whether that period runs.
+**Cost.** One more request for each batch in a recovery period. A dry run of `import-wallets` with an unregistered wallet asks shard 0 whether that period runs.
+
+**A regression,** `dry_run_needs_shard_0`, was found by another independent model: every dry run asked, and so failed while shard 0 was down. Only its
+reproduction covers that. It was reported to fail before, and passes.

@@ -14,3 +14,7 @@ without one.
 **Test.** `BackupFaultTest.importWallets_lostWalletWasRegisteredInNfc_*`, which fails without the fix. The script failed before and passes.
 
 **Cost.** Such rows need `former_wallet` in a recovery period, and each takes one more request.
+
+**A gap,** `repeated_deposit_import_stays_open`, was found by another independent model. A deposit that was repeated before such a wallet left an open write under the file's
+spelling, which nothing could apply. In a recovery period, imports of deposits and payouts now count that row as open without sending it, so it needs another run after
+`import-wallets`. `RestoredBankTest.importTransactions_lostWalletWithTwoSpellings_*` failed without that. The reproduction passes with that run before `claims pay`.

@@ -65,7 +65,9 @@ record DepositImportFormat(BankSession bank) implements TransactionImportFormat 
         .mapToObj(
             index ->
                 keepsOpen && matches.get(index).found().result() == null
-                    ? planOpenRow.apply(rows.get(index))
+                    ? (matches.get(index).isAmbiguous()
+                        ? TransactionImportFormat.deferAmbiguousRow()
+                        : planOpenRow.apply(rows.get(index)))
                     : RowOutcome.predictTransaction(
                         bank, matches.get(index).found(), rows.get(index).amount()))
         .toList();

@@ -2,9 +2,12 @@ package org.offpay.cli.bank;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.offpay.admin.bank.BankSession;
@@ -14,6 +17,7 @@ import org.offpay.api.Problem;
 import org.offpay.api.bank.AccountStatus;
 import org.offpay.api.bank.BatchItem;
 import org.offpay.api.bank.LookupResult;
+import org.offpay.api.bank.Transaction;
 import org.offpay.api.bank.TransactionRequest;
 import org.offpay.cli.bank.ReferenceSpellings.Match;
 import org.offpay.client.BankCalls;
@@ -55,19 +59,28 @@ final class PayoutImportFormat implements TransactionImportFormat {
   @Override
   public List<RowOutcome> importRows(List<TransactionRequest> rows) throws IOException {
     List<Match> matches = TransactionImportFormat.lookUpRows(bank, rows);
+    boolean defersAmbiguousRows = ReferenceSpellings.hasLostSpelling(bank, matches);
+    IntPredicate isSent = index -> !(defersAmbiguousRows && matches.get(index).isAmbiguous());
     List<TransactionRequest> requests =
         IntStream.range(0, rows.size())
+            .filter(isSent)
             .mapToObj(
                 index -> TransactionImportFormat.createRequest(rows.get(index), matches.get(index)))
             .toList();
-    var answers = bank.executeBatch(BankCalls.withdrawBatch(requests));
-    return IntStream.range(0, rows.size())
-        .mapToObj(
-            index ->
-                RowOutcome.predictTransaction(
-                        bank, matches.get(index).found(), -rows.get(index).amount())
-                    .withAnswer(answers.get(index)))
-        .toList();
+    Iterator<BatchItem<Transaction>> answers =
+        requests.isEmpty()
+            ? Collections.emptyIterator()
+            : bank.executeBatch(BankCalls.withdrawBatch(requests)).iterator();
+    List<RowOutcome> outcomes = new ArrayList<>();
+    for (int index = 0; index < rows.size(); index++) {
+      outcomes.add(
+          isSent.test(index)
+              ? RowOutcome.predictTransaction(
+                      bank, matches.get(index).found(), -rows.get(index).amount())
+                  .withAnswer(answers.next())
+              : TransactionImportFormat.deferAmbiguousRow());
+    }
+    return outcomes;
   }
 
   @Override

@@ -25,6 +25,11 @@ import org.offpay.client.BankCalls;
 final class ReferenceSpellings {
   /** The references to send for a row, and what the ledger holds under them. */
   record Match(Lookup references, BatchItem<LookupResult> found) {
+    /** Returns whether the wallet is unregistered, and could be registered under two spellings. */
+    boolean isAmbiguous() {
+      return found.result() == null && findNormalForm(references.walletReference()).isPresent();
+    }
+
     /** A registered wallet is never replaced by another one. */
     private boolean supersedes(Match other) {
       return countKnownReferences() > other.countKnownReferences()
@@ -80,6 +85,11 @@ final class ReferenceSpellings {
         .stream()
         .map(match -> match.references().walletReference())
         .toList();
+  }
+
+  /** Returns whether an ambiguous match may be a wallet that a restore has lost. */
+  static boolean hasLostSpelling(BankSession bank, List<Match> matches) throws IOException {
+    return matches.stream().anyMatch(Match::isAmbiguous) && RecoveryItems.isRecovering(bank);
   }
 
   /** Returns the spelling that earlier imports sent, if it is another one. */

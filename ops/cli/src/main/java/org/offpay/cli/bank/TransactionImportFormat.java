@@ -7,6 +7,7 @@ import java.util.List;
 import org.offpay.admin.bank.BankSession;
 import org.offpay.admin.csv.Column;
 import org.offpay.admin.csv.CsvRow;
+import org.offpay.api.ErrorCode;
 import org.offpay.api.bank.Lookup;
 import org.offpay.api.bank.TransactionRequest;
 import org.offpay.cli.bank.ReferenceSpellings.Match;
@@ -30,6 +31,13 @@ interface TransactionImportFormat extends ImportFormat<TransactionRequest> {
   default TransactionRequest parseRow(CsvRow row, long amount) {
     return new TransactionRequest(
         null, row.getIdentifier(WALLET_REFERENCE), amount, row.getIdentifier(getReferenceColumn()));
+  }
+
+  /** An open write would name a spelling under which its wallet may never be registered. */
+  static RowOutcome deferAmbiguousRow() {
+    return RowOutcome.ofRefusal(
+        ErrorCode.WRITE_OPEN,
+        "the row is not sent: wallet_reference is not in Unicode NFC, so its lost wallet must be registered first");
   }
 
   static List<Match> lookUpRows(BankSession bank, List<TransactionRequest> rows)

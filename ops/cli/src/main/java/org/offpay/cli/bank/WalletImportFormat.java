@@ -99,8 +99,8 @@ record WalletImportFormat(BankSession bank) implements ImportFormat<WalletImport
     if (rows.stream().allMatch(row -> findNormalForm(row).isEmpty())) {
       return handler.handleRows(rows);
     }
-    boolean isRecovering = RecoveryItems.isRecovering(bank);
     List<Match> matches = lookUpWallets(rows);
+    boolean isRecovering = ReferenceSpellings.hasLostSpelling(bank, matches);
     List<NewWallet> resolvedRows = new ArrayList<>();
     Map<Integer, RowOutcome> refusals = new TreeMap<>();
     for (int index = 0; index < rows.size(); index++) {
@@ -174,7 +174,8 @@ record WalletImportFormat(BankSession bank) implements ImportFormat<WalletImport
     // Only a restore or a former_wallet causes refusals that the matches do not show.
     boolean needsCheck =
         rows.stream().anyMatch(row -> row.registration().formerWallet() != null)
-            || RecoveryItems.isRecovering(bank);
+            || (matches.stream().anyMatch(match -> match.found().result() == null)
+                && RecoveryItems.isRecovering(bank));
     Map<Integer, Problem> refusals =
         needsCheck ? predictRefusals(createRegistrations(rows, matches)) : Map.of();
     return IntStream.range(0, rows.size())

@@ -391,6 +391,21 @@ class RestoredBankTest {
                 BankCalls.updatePolicy(saved.version(), saved.policy().withRetentionMillis(7))));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"deposit", "payout"})
+  void importTransactions_lostWalletWithTwoSpellings_listsNoWrite(
+      String kind, @TempDir Path directory) throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("rows.csv"),
+            "wallet_reference,amount,%s_reference\nCafe\u0301,25,decomposed".formatted(kind));
+
+    assertThat(cluster.runOffpay("bank import-" + kind + "s --json", file).output())
+        .contains("\"refused_row_count\" : 0", "\"open_row_count\" : 1");
+    assertThat(cluster.runOffpay("bank claims writes").requireSuccess())
+        .doesNotContain("decomposed");
+  }
+
   @Test
   void importWallets_refusedFormerWallet_isPredictedAndLeavesNoOpenWrite(@TempDir Path directory)
       throws IOException {
