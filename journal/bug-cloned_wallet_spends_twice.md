@@ -37,15 +37,16 @@ That left two cases, which we had first counted as clones although the bank coul
   The store finished its unanswered load and unloaded with a serial that the original had used, so a seller lost an accepted payment. Both wallets now keep such an allowance's next serial until they have read the statement.
 - `restored_store_signs_in_outage`, which an independent model also found as `restored_phone_signs_in_outage`: while any shard was down, a load or unload went on without the statement. Now an unload fails, a new load merges nothing, and an unanswered merge waits.
 
-Independent models found four more:
+Independent models found five more:
 
 - `forgotten_load_hides_store_restore`: every check needed an allowance that the store held, so a payment under one that the original had loaded later stopped nothing. A wallet's serials ascend, so both wallets
   now stop spending when the bank has an unknown payment of their key above the next serial of any spendable allowance. A load after that has higher serials, and stays spendable. Two copies that both go on loading and paying now stop each other.
 - `web_copy_locks_unsent_load`, a regression of the repairs above: a proven copy still sent its unanswered load, and could not spend the result. The web wallet now ends that load, as the Java wallet does.
 - `web_resumed_load_hides_store_restore`: the escrow of an unanswered load defeated the web wallet's comparison of the escrow. While a load is unanswered, it now reads the status again after every upload, which costs one request.
 - `pending_unload_hides_store_restore`: before a load or unload, the Java wallet uploaded only pending purchases, but a merge's pending excess offsets the sums too. It now uploads all that it has signed.
+- `failed_upload_hides_store_restore`: the Java wallet went on if that upload failed. It now reads the statement beside a payment that is still pending. A failed upload already ends the web wallet's call.
 
-`*_pendingExcessOffsetsAForgottenPayment_*`, `*_forgottenLoadHasPaid_*`, `*_sentMergeAndStatusBeforeAPendingPayment_*` and `*_copyWhoseLoadHasNotReachedTheBank_*` failed without those fixes.
+`*_uploadOfTheOffsettingPaymentFails_*`, `*_pendingExcessOffsetsAForgottenPayment_*`, `*_forgottenLoadHasPaid_*`, `*_sentMergeAndStatusBeforeAPendingPayment_*` and `*_copyWhoseLoadHasNotReachedTheBank_*` failed without those fixes.
 
 For the sellers, the bank keeps [each proof](bug-ninth_fraud_leaves_no_proof.md), puts the allowance on the deny list, and can compensate them.
 

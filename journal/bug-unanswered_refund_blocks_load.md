@@ -9,6 +9,8 @@
 **Fix.** If another write finds the refund still unavailable, it moves it to a table of deferred refunds. The refund's retry and each synchronization send it from there under its id.
 Reusing the table of refunds that a restore has lost was rejected: those are sent as `repeated`, which keeps a refused refund open at the bank.
 
-**Test.** `DeferredRefundTest` failed without the fix.
+The web wallet had the opposite fault (`web_refund_waits_for_other_shard`, from another model): it sent refunds only after the statement, which needs every shard. If that is unavailable, it now tries each new refund on its own.
+
+**Test.** `DeferredRefundTest`, and `*_unavailableStatementAndOnePayer_*` in `restored-database.test.js`, failed without the fixes.
 
 **Cost.** A new table in the store, without a migration. The first write after the refund waits for one more attempt of it. A load can take the balance that a deferred refund needs; the synchronization then reports its refusal.

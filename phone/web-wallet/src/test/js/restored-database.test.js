@@ -371,3 +371,20 @@ test("queueRefund_declinedPaymentOfAnyDevice_marksTheIdForRestores", async () =>
   const { refundId } = requireValue((await payee.database.getAll("refunds"))[0]);
   assert.equal(refundId.slice(0, 8), paymentId.slice(0, 8));
 });
+
+test("synchronizeWallet_unavailableStatementAndOnePayer_paysTheOtherRefund", async () => {
+  const { simulation, payer, payee } = await startMarket();
+  const sales = [await runSale(payer, payee, 100), await runSale(payer, payee, 100)];
+  await synchronizeWallet(payee);
+  for (const { paymentId } of sales) await queueRefund(payee, paymentId, 100);
+  simulation.gateway.unavailablePart = "statement";
+  let refundCount = 0;
+  simulation.network = async (target, _options, forward) =>
+    target.endsWith("/refunds") && ++refundCount === 1
+      ? Response.json({ code: "unavailable" }, { status: 503 })
+      : forward();
+
+  await assert.rejects(synchronizeWallet(payee), /unavailable/);
+
+  assert.equal((await simulation.getBankAccount(payee)).balance, OPENING_BALANCE + 100);
+});

@@ -76,9 +76,29 @@ async function synchronizeAccount(store, session) {
   // These need only the wallet's own shard, so they precede the rest of the statement.
   await finishLoad(store, session);
   await refreshTicketBooks(store);
-  await session.finishStatement();
+  try {
+    await session.finishStatement();
+  } catch (error) {
+    if (error instanceof GatewayError && error.problem.code === "unavailable") {
+      await tryNewRefunds(store);
+    }
+    throw error;
+  }
   await queueDueRefunds(store);
   // A refund changes the balance.
   if (await sendQueuedRefunds(store)) await session.exchangeMessages();
   await exchangeDeclines(store);
+}
+
+/**
+ * Sends each new refund on its own, because it needs only the shards of its two wallets.
+ * @param {Store} store
+ */
+async function tryNewRefunds(store) {
+  for (const queued of await store.database.getAllFromIndex("refunds", "state", "queued")) {
+    if (isLostRefund(queued)) continue;
+    await Promise.allSettled([
+      sendQueuedRefunds(store, ({ refundId }) => refundId === queued.refundId),
+    ]);
+  }
 }

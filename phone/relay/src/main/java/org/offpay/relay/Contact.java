@@ -52,6 +52,7 @@ public final class Contact implements FrameEndpoint, AutoCloseable {
   private final boolean isInitiator;
   private final Fragmenter fragmenter;
   private final DenyListExchange denyLists;
+  private boolean needsDenyListComparison;
   private final Reassembler reassembler = new Reassembler();
   private final Queue<ContactMessage> controlMessages = new ArrayDeque<>();
   private @Nullable Inventory inventory;
@@ -198,6 +199,15 @@ public final class Contact implements FrameEndpoint, AutoCloseable {
       state.addDenyList(copy.list());
     } else {
       peerHasMore = ((EndOfTurn) message).hasMore();
+      if (needsDenyListComparison) {
+        // Only now, because the responder's first turn may have brought a restore epoch.
+        needsDenyListComparison = false;
+        Hello hello = requireNonNull(peerHello);
+        denyLists.acceptStatus(
+            hello.sampleIds(),
+            hello.keysChecksum() != computeKeysChecksum(state.getKeys()),
+            controlMessages::add);
+      }
       if (hasMore || peerHasMore) {
         startTurn(requireNonNull(inventory), requireNonNull(peerHello));
       }
@@ -211,9 +221,8 @@ public final class Contact implements FrameEndpoint, AutoCloseable {
           "the peer relays for a bank other than " + keys.getBankId());
     }
     peerHello = hello;
-    if (isInitiator) {
-      denyLists.acceptStatus(hello.sampleIds(), controlMessages::add);
-    } else {
+    needsDenyListComparison = isInitiator;
+    if (!isInitiator) {
       queueHello(hello.salt());
     }
     if (hello.keysChecksum() != computeKeysChecksum(keys)) {

@@ -4,6 +4,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.offpay.protocol.DenyList;
+import org.offpay.protocol.keys.RestoreEpoch;
 import org.offpay.relay.store.RelayRecord.StoredDenyList;
 import org.offpay.relay.wire.ContactCodec;
 import org.offpay.relay.wire.ContactMessage;
@@ -53,14 +54,19 @@ final class DenyListExchange {
   /**
    * Compares the responder's list with the initiator's, and starts a transfer in either direction.
    */
-  void acceptStatus(long[] fields, Consumer<ContactMessage> output) {
+  void acceptStatus(long[] fields, boolean peerLackedKeys, Consumer<ContactMessage> output) {
     if (fields.length < Status.FIELD_COUNT) {
       return;
     }
     Status local = getStatus();
     Status peer = Status.decode(fields);
-    isListQueued = peer.isOutdatedBy(local);
-    if (local.isOutdatedBy(peer)) {
+    // A peer that did not know of a restore may have stated the date of the old cluster's list.
+    boolean isDateInDoubt = peerLackedKeys && !RestoreEpoch.listEpochs(state.getKeys()).isEmpty();
+    isListQueued =
+        (isDateInDoubt ? new Status(0, peer.checksum(), peer.acceptsList()) : peer)
+            .isOutdatedBy(local);
+    // With a list queued on both sides, each would wait for the other to finish.
+    if (!isListQueued && local.isOutdatedBy(peer)) {
       output.accept(countBytes(new ContactMessage.DenyListRequest()));
     }
   }

@@ -51,7 +51,7 @@ class DenyListExchangeTest {
     List<KeyCertificate> certificates =
         List.of(
             fixture.certifySigner(restored), new RestoreEpoch(101, 1).signStatement(fixture.root));
-    List.of(sender, receiver).forEach(relay -> relay.addKeys(certificates, List.of()));
+    sender.addKeys(certificates, List.of());
     DenyList expected = restored.signDenyList(2, List.of(new AllowanceId(7, 7)));
     sender.addDenyList(expected);
     fixture.advanceClock(Duration.ofMinutes(1));

@@ -425,9 +425,7 @@ public final class OnlineWallet {
    */
   private void uploadSignedPayments() {
     try {
-      if (device.hasSigningCounter()
-          && wallet.listPendingPayments().stream()
-              .anyMatch(record -> record.direction() != Direction.RECEIVED)) {
+      if (device.hasSigningCounter() && hasPendingSignedPayment()) {
         uploadPayments();
       }
     } catch (IOException | ApiException ignored) {
@@ -435,10 +433,23 @@ public final class OnlineWallet {
     }
   }
 
-  /** Beside a payment that the phone does not upload, only the statement shows a forgotten one. */
+  private boolean hasPendingSignedPayment() {
+    return wallet.listPendingPayments().stream()
+        .anyMatch(record -> record.direction() != Direction.RECEIVED);
+  }
+
+  /** Beside a payment that the bank has not decided, only the statement shows a forgotten one. */
   private void readForgottenPayments() throws IOException {
-    if (device.hasSigningCounter()
-        && device
+    if (!device.hasSigningCounter()) {
+      return;
+    }
+    boolean hasFailedUpload = hasPendingSignedPayment();
+    if (hasFailedUpload) {
+      // The statement's version does not follow the wallet's own payments.
+      device.updateStore(Schema.STATEMENT_VERSION::delete);
+    }
+    if (hasFailedUpload
+        || device
             .store()
             .runTransaction(rows -> new StoredVersions(device, rows).hasPaymentWithoutOutcome())) {
       WalletSync sync = new WalletSync(wallet, allowances, Goal.EVERYTHING);

@@ -169,6 +169,20 @@ class RestoredStoreTest {
         .containsExactly(100L);
   }
 
+  @Test
+  void unloadAllowances_uploadOfTheOffsettingPaymentFails_signsNothing() throws IOException {
+    payer.loadAmount(600);
+    payer.online.synchronize();
+    payer.payAmount(new TestPhone(bank, "Offline"), 100);
+    TestPhone restored = copyPayer();
+    restored.device.updateStore(rows -> Schema.DATAGRAM_TOKENS.put(rows, List.of()));
+    payer.payAmount(payee, 40);
+    payee.online.synchronize();
+    bank.failsUploads = true;
+
+    assertThat(restored.online.unloadAllowances()).isEmpty();
+  }
+
   private void loadAndPayDeclined() throws IOException {
     payer.loadAmount(150);
     payee.wallet.setPayerLimit(50);

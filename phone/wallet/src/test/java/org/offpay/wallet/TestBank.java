@@ -100,6 +100,7 @@ final class TestBank implements AutoCloseable {
   volatile boolean opensTickets = true;
   volatile List<AllowanceId> deniedIds = List.of();
   volatile long denyListAgeMillis;
+  volatile boolean failsUploads;
   volatile List<Decline> declines = List.of();
   volatile String droppedPathSuffix = "";
   final Set<WalletId> frozenWallets = ConcurrentHashMap.newKeySet();
@@ -354,7 +355,13 @@ final class TestBank implements AutoCloseable {
       case "GET keys" -> getInfo();
       case "GET deny-list" -> new DenyListUpdate(signDenyList());
       case "POST claims" -> ledger.fileClaim(ApiJson.readRequest(body, ClaimRequest.class));
-      case "POST sync" -> sync.answerRequest(SyncRequest.decode(body)).encode();
+      case "POST sync" -> {
+        SyncRequest request = SyncRequest.decode(body);
+        if (failsUploads && !request.packets().isEmpty()) {
+          throw new ApiException(ErrorCode.UNAVAILABLE, "the upload has failed");
+        }
+        yield sync.answerRequest(request).encode();
+      }
       case "POST enrolments" -> {
         EnrolmentRequest request = ApiJson.readRequest(body, EnrolmentRequest.class);
         yield enrolWallet(request.code(), request.publicKey());
