@@ -35,6 +35,7 @@ That run also failed check 7: payments of hang-ups were missing from the ledger 
 **Result.** The same run then had no late decision and passed check 7, and 32 requests got a late receipt. Tests: `UploadHandlerTest.post_clientLeavesAfterRefusal_hasPriorityOfHangUpUnlessItSentAnotherRequest`, `UnconfirmedRefusalsTest`.
 
 An independent run of `tools/history-check/run_overload.py` at 10 times capacity had about 29,000 late hang-ups before the fix and none after it. Four requests that their client abandoned were still decided after 34 to 35 s. They were not traced; a close after the 5 s, or the limit of memory, would explain them.
+[Later traces](recorded-histories.md#after-tracing-every-attempt) found other causes of late decisions, and ended them.
 
 **What remains.** A phone whose payment has settled can be refused when it returns for the receipt, with a `Retry-After` of up to 25 s. Unless it has the verdict cached, a gateway must open the packet and ask its shard to tell it from a new one, and those are the resources that it lacks. A refusal that is lost in a datagram, or on a link that dies silently, also still leaves its packets in `refused`.
 

@@ -29,3 +29,13 @@ to wait for the budget in that time keeps the early date. Waiting for an idle lo
 settles all 15,000.
 
 **Cost.** Late payments settle for as long as that reading takes, at most a minute.
+
+## Pauses under 1 s
+
+`short_pause_expires_timely_upload`. An independent model paused a gateway for 0.8 s, and a payment that arrived 0.28 s before its deadline expired, 5 times of 5.
+
+**Fix.** A gap of 0.2 s or more backdates what is read in the next 0.5 s. All 5 now settle, and `ArrivalTimeEstimatorTest.findEarliestArrivalNanos_shortPauses_*` failed without it. The cost is that a
+payment up to 1.5 s late can settle after such a gap.
+
+**Open** (`short_pauses_expire_timely_uploads`). The fix does not cover a pause under 0.2 s, or a series of short ones in which the gateway falls behind: with 0.02 s of running between pauses of 0.5 s, 697 of 800 timely
+payments expired. Dating each upload by the last completed probe of the sockets should end both. That was not built: under overload a probe takes seconds, in which late payments would settle, and it needs the overload histories again.

@@ -51,7 +51,25 @@ That was 12,235 payments/s, on a shared machine. Each row is one run of a differ
 | 5 times, with builds on the servers' cores | **Failed**: 364 payments were decided late, some after 102 s | **Failed**: 25,931 violations of check 1 |
 
 No payment settled late. Most of the 364 were sent in 24 requests to a gateway 2 s after its restart, while the other was down; their clients read no answer. They were not traced. The violations of the benchmark that were
-listed are payments that were written to a gateway that had just been killed, and that expired because their repetitions were refused. So the overload runs still do not pass.
+listed are payments that were written to a gateway that had just been killed, and that expired because their repetitions were refused. So those runs did not pass.
+
+### After tracing every attempt
+
+A build that logged each attempt on both sides showed four causes: [packets that the benchmark had never sent](strict-checks.md#two-demands-that-no-gateway-can-meet) (they fit the 364), its rule for attempts to a killed gateway,
+[hang-ups on one disk](bug-hangup_backlog_lost_with_gateway.md), and [a lagging scheduler](bug-overloaded_gateway_lags.md). These are all runs of the unpatched builds that followed, with `--capacity 12235` and seed 1,
+on a machine whose other cores were overloaded. The history check was stopped once it had listed its violations, before it had counted its exemptions.
+
+| Commit | Load | History check | Benchmark, apart from late receipts | Late receipts |
+|---|---|---|---|--:|
+| `1bfee21d` | 5 times | No violation | No violation | 15,983 |
+| `1bfee21d` | 10 times | No violation | No violation | 15,189 |
+| `59ad0bde` | 2 times | No violation | No violation | 6,005 |
+| `59ad0bde` | 5 times | No violation | No violation | 19,280 |
+| `59ad0bde` | 10 times | No violation | **312** of check 1 | 18,283 |
+
+Those of the 312 that were read are attempts by waiting clients, to a gateway that lost its disk 3.65 s later; their payments expired or settled after 156 s. The benchmark allows 3 s, but a gateway may keep an unanswered upload
+in memory for 4.5 s, so this fits `disk_loss_drops_unconfirmed_packets`. They were not traced. A build that answers after 2 s while overloaded passed the flow-control simulation and the benchmark at 10 times, once.
+It was not adopted, because one run cannot tell it from the build that passed one of two.
 
 ## The fault campaign
 

@@ -28,7 +28,11 @@ RESULTS = {
     "regressions": {0: "passed", 1: "FAILED"},
 }
 QUICK_TIMEOUT_SECONDS = 180
-SLOW_CASES = {"late_receipts_under_overload", "paused_server_stays_unresponsive"}
+SLOW_CASES = {
+    "late_receipts_under_overload",
+    "paused_server_stays_unresponsive",
+    "short_pauses_expire_timely_uploads",
+}
 
 
 def run_case(

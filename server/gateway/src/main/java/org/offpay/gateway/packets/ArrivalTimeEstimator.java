@@ -11,6 +11,12 @@ import java.util.function.Supplier;
 final class ArrivalTimeEstimator {
   private static final long MIN_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /**
+   * A gap from this length on backdates for the minimum drain. Such gaps do not add up, because a
+   * busy machine has many, and late payments would then settle without end.
+   */
+  private static final long MIN_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
   // The drain after a pause ends with its probe, but within these bounds.
   private static final long MIN_DRAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long MAX_DRAIN_NANOS = TimeUnit.SECONDS.toNanos(60);
@@ -26,12 +32,16 @@ final class ArrivalTimeEstimator {
   private CompletableFuture<?> probeResult = CompletableFuture.completedFuture(null);
   private volatile long overloadEndNanos;
   private long lastTickNanos;
+  private long gapStartNanos;
+  private long gapDrainEndNanos;
   private long pauseStartNanos;
   private long pauseEndNanos;
   private long drainEndNanos;
 
   ArrivalTimeEstimator(long nowNanos) {
     lastTickNanos = nowNanos;
+    gapStartNanos = nowNanos;
+    gapDrainEndNanos = nowNanos;
     pauseStartNanos = nowNanos;
     pauseEndNanos = nowNanos;
     drainEndNanos = nowNanos;
@@ -62,6 +72,9 @@ final class ArrivalTimeEstimator {
       pauseEndNanos = nowNanos;
       drainEndNanos = nowNanos + MIN_DRAIN_NANOS;
       probeResult = inputProbe.get();
+    } else if (nowNanos - lastTickNanos >= MIN_GAP_NANOS) {
+      gapStartNanos = lastTickNanos;
+      gapDrainEndNanos = nowNanos + MIN_DRAIN_NANOS;
     }
     lastTickNanos += Math.max(0, nowNanos - lastTickNanos);
     if (!probeResult.isDone() && lastTickNanos - pauseEndNanos < MAX_DRAIN_NANOS) {
@@ -69,6 +82,9 @@ final class ArrivalTimeEstimator {
     }
     long arrivalNanos =
         nowNanos - unreadNanos - (nowNanos - overloadEndNanos < 0 ? OVERLOAD_DELAY_NANOS : 0);
+    if (nowNanos - gapDrainEndNanos < 0 && gapStartNanos - arrivalNanos < 0) {
+      arrivalNanos = gapStartNanos;
+    }
     return arrivalNanos - pauseStartNanos > 0 && arrivalNanos - drainEndNanos < 0
         ? pauseStartNanos
         : arrivalNanos;

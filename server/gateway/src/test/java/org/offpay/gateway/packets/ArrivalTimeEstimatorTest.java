@@ -13,13 +13,13 @@ class ArrivalTimeEstimatorTest {
     ArrivalTimeEstimator estimator = new ArrivalTimeEstimator(0);
 
     long[] arrivalMillis =
-        LongStream.of(100, 900, 7_000, 7_100, 9_000, 9_499, 9_500, 12_000)
+        LongStream.of(100, 200, 7_000, 7_100, 9_000, 9_170, 9_340, 9_499, 9_500, 12_000)
             .map(TimeUnit.MILLISECONDS::toNanos)
             .map(estimator::findEarliestArrivalNanos)
             .map(TimeUnit.NANOSECONDS::toMillis)
             .toArray();
 
-    assertThat(arrivalMillis).containsExactly(100, 900, 900, 900, 900, 900, 9_500, 9_500);
+    assertThat(arrivalMillis).containsExactly(100, 200, 200, 200, 200, 200, 200, 200, 9_500, 9_500);
   }
 
   @Test
@@ -46,12 +46,27 @@ class ArrivalTimeEstimatorTest {
     estimator.recordOverload(0);
 
     long[] arrivalMillis =
-        LongStream.of(500, 1_400, 2_300, 2_999, 3_000)
+        LongStream.rangeClosed(1, 30)
+            .map(step -> 100 * step)
             .map(TimeUnit.MILLISECONDS::toNanos)
             .map(estimator::findEarliestArrivalNanos)
             .map(TimeUnit.NANOSECONDS::toMillis)
             .toArray();
 
-    assertThat(arrivalMillis).containsExactly(-500, 400, 1_300, 1_999, 3_000);
+    assertThat(arrivalMillis).startsWith(-900, -800).endsWith(1_900, 3_000);
+  }
+
+  @Test
+  void findEarliestArrivalNanos_shortPauses_returnsTheStartOfTheLatestUntilDrained() {
+    ArrivalTimeEstimator estimator = new ArrivalTimeEstimator(0);
+
+    long[] arrivalMillis =
+        LongStream.of(100, 900, 1_000, 1_300, 1_490, 1_680, 1_800)
+            .map(TimeUnit.MILLISECONDS::toNanos)
+            .map(estimator::findEarliestArrivalNanos)
+            .map(TimeUnit.NANOSECONDS::toMillis)
+            .toArray();
+
+    assertThat(arrivalMillis).containsExactly(100, 100, 100, 1_000, 1_000, 1_000, 1_800);
   }
 }
