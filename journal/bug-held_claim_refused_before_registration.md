@@ -22,3 +22,6 @@ failed before and passes.
 **A gap,** `skipped_key_blocks_held_claim`, was found by another independent model, testing this fix. If two lost key replacements were repeated in reverse order, the
 earlier key never entered the wallet's history, and its claim could not be paid. A restored shard now records the key of an obsolete replacement, in one row that only this check reads.
 `ClaimsTest.checkPayerKey_*` failed without that. The reproduction was reported to fail before, and passes.
+
+**`obsolete_enrolment_blocks_held_claim`,** found by a third model: an enrolment that is repeated after its lockout is refused, and records no key, although the error advised it. It must not: the
+locked-out phone holds that code, and can send it with any key. So the error and the manual now name the step by which the bank vouches for the key. The reproduction passes only with that step.

@@ -43,3 +43,6 @@ A third independent model found these, testing it, and reported that each reprod
 `RestoredPolicyTest` failed with either of the first two fixes disabled. Only its reproduction covers the third, which needs release 0.6.0. All three pass.
 
 **Cost.** In the recovery period of such a cluster, release 0.6.0's `bank register` fails after registering until the tools are upgraded, and a policy update takes 101 commits.
+
+**A regression** of the first of these, `stale_policy_answer_has_current_version`, was found by a fourth model: a retry was answered with the current version and its own, older policy, so an
+edit of that answer undid a later update. While lost versions remain, such a retry now gets the current version with the current policy. `RestoredPolicyTest` failed without that, and the reproduction passes.

@@ -113,7 +113,7 @@ public record Claims(BankContext bank, Policies policies) {
               if (!hasPayerKey) {
                 throw new RefusalException(
                     RefusalCode.PAYMENT_NOT_ELIGIBLE,
-                    "its key %s has never been that of wallet %s; repeat the lost registration, enrolment or key replacement, even an obsolete one"
+                    "its key %s has never been that of wallet %s; repeat the lost registration, enrolment or key replacement. If a lockout has voided the enrolment, and the bank trusts this key, name it in a key replacement with expected_key_version 0, whose refusal records it"
                         .formatted(payment.payerKey(), payment.payer()));
               }
               return executeFiling(command);

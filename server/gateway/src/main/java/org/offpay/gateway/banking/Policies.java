@@ -213,8 +213,7 @@ public final class Policies {
 
   private CompletableFuture<VersionedPolicy> storePolicy(
       Versioned<StoredPolicy> current, VersionedPolicy update, byte[] requestDigest) {
-    VersionedPolicy updated =
-        new VersionedPolicy(selectAnsweredVersion(current, update.version()), update.policy());
+    VersionedPolicy updated = selectAnswer(current, update);
     boolean isRepeated = current.value().findLostVersionsFrom(update.version()) != null;
     PutDocument put =
         createPut(
@@ -237,13 +236,19 @@ public final class Policies {
         .thenApply(adoptions -> updated);
   }
 
-  /** A new update may name the version in the answer, so that must not be a lost one. */
-  private static long selectAnsweredVersion(Versioned<StoredPolicy> current, long replacedVersion) {
-    if (current.value().findLostVersionsFrom(replacedVersion) != null) {
-      return current.version() + 1;
+  /**
+   * A new update may build on the answer, so that must have no lost version, and the policy of its
+   * version.
+   */
+  private static VersionedPolicy selectAnswer(
+      Versioned<StoredPolicy> current, VersionedPolicy update) {
+    if (current.value().findLostVersionsFrom(update.version()) != null) {
+      return new VersionedPolicy(current.version() + 1, update.policy());
     }
     StoredPolicy.LostVersions lost = current.value().lostVersions();
-    return lost != null && replacedVersion < lost.end() ? current.version() : replacedVersion + 1;
+    return lost != null && update.version() < lost.end()
+        ? describeVersion(current)
+        : new VersionedPolicy(update.version() + 1, update.policy());
   }
 
   /** A {@link RefusalException} from here becomes the final answer to the update. */

@@ -64,8 +64,10 @@ class RestoredPolicyTest {
     assertUpdateConflicts(0, Policy.DEFAULT);
 
     runBankCommand("policy", "--retention=1s", "--former-version=2").requireSuccess();
+    bank.execute(BankCalls.updatePolicy(2, yen));
     VersionedPolicy repeated = bank.execute(BankCalls.updatePolicy(4, yen.withRetentionMillis(4)));
     assertUpdateConflicts(3, yen);
+    assertThat(bank.execute(BankCalls.updatePolicy(2, yen))).isEqualTo(repeated);
     assertThat(bank.execute(BankCalls.getPolicy())).isEqualTo(repeated);
 
     bank.execute(BankCalls.updatePolicy(repeated.version(), yen.withRetentionMillis(9)));
