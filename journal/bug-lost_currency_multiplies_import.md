@@ -28,3 +28,6 @@ Another independent model found two, testing it.
 before. They pass once they no longer expect the keys before the confirmation.
 
 **Cost.** After the restore of a ledger that had held no money, no phone enrols or synchronizes until the operator's command.
+
+`repeated_confirmation_blocks_lost_policy`, found by a third model: after a second restore, the first one's confirmation, repeated with `--former-version`, skipped the lost update that had followed it.
+It now acts as a new confirmation. `RestoredPolicyTest` failed without that, and the reproduction passes.

@@ -46,3 +46,9 @@ A third independent model found these, testing it, and reported that each reprod
 
 **A regression** of the first of these, `stale_policy_answer_has_current_version`, was found by a fourth model: a retry was answered with the current version and its own, older policy, so an
 edit of that answer undid a later update. While lost versions remain, such a retry now gets the current version with the current policy. `RestoredPolicyTest` failed without that, and the reproduction passes.
+
+The fourth model found two more after a restore by release 0.6.0. Only their reproductions cover them.
+
+- `upgraded_policy_update_overwrites_newer`: adding 100 to every version gave one policy two valid versions, so a stale update got 200. Only a version up to 100 is raised now,
+  and the reproduction passes. So if such a backup's version was above 100, a new update does not outrank the lost ones.
+- `old_tool_cannot_register_after_upgrade` is the cost named above, and stays. That tool reads a `key_version` above 0 as an enrolment, and a lockout needs one above the lost versions, from the same field.

@@ -32,6 +32,7 @@ SLOW_CASES = {
     "late_receipts_under_overload",
     "paused_server_stays_unresponsive",
     "short_pauses_expire_timely_uploads",
+    "unconfirmed_currency_blocks_uploads",
 }
 
 

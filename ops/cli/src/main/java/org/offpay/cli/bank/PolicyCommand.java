@@ -119,10 +119,17 @@ final class PolicyCommand extends BankApiCommand {
   protected void runCommand(BankSession bank) throws IOException {
     Policy changed = applyOptions(bank, bank.policy().policy());
     VersionedPolicy result =
-        formerVersion == null
+        (formerVersion == null || isFormerConfirmation(bank, formerVersion))
             ? applyNewChange(bank, changed)
             : bank.execute(BankCalls.updatePolicy(formerVersion - 1, changed));
     output.printResult(result, formatPolicy(result));
+  }
+
+  /**
+   * Only a restored cluster prints such a version, and its confirmation outranked no lost update.
+   */
+  private boolean isFormerConfirmation(BankSession bank, long version) {
+    return version > Integer.MAX_VALUE && !bank.hasConfirmedCurrency() && !hasLimitOptions();
   }
 
   private VersionedPolicy applyNewChange(BankSession bank, Policy changed) throws IOException {

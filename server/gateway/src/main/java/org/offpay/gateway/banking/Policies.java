@@ -114,13 +114,14 @@ public final class Policies {
 
   /**
    * As {@link #readPolicy}, with the version that a new update must name. A restore by release
-   * 0.6.0 has kept the backup's, whereas later ones continue at their time in milliseconds.
+   * 0.6.0 has kept the backup's, whereas later ones continue at their time in milliseconds. A
+   * version above 100 counts as skipped already, or two versions would name one policy.
    */
   public CompletableFuture<VersionedPolicy> readPolicyForUpdate() {
     return readPolicy()
         .thenCompose(
             latest ->
-                !bank.isRestored() || latest.version() > Integer.MAX_VALUE
+                !bank.isRestored() || latest.version() > VersionedPolicy.MAX_LOST_VERSION_COUNT
                     ? completedFuture(latest)
                     : checkIsRecovering()
                         .thenApply(

@@ -93,7 +93,10 @@ class RestoredPolicyTest {
       assertRefused(ErrorCode.UNAVAILABLE, () -> phone.execute(PublicCalls.getKeys()));
     }
 
-    runBankCommand("policy", "--currency=JPY", "--minor-unit-digits=0").requireSuccess();
+    // The repetition of an earlier restore's confirmation acts like a new one.
+    runBankCommand(
+            "policy", "--currency=JPY", "--minor-unit-digits=0", "--former-version=3000000000")
+        .requireSuccess();
     runBankCommand("import-wallets", file).requireSuccess();
 
     assertThat(bank.execute(BankCalls.findWallet("ada", Consistency.STRONG)).funds().balance())

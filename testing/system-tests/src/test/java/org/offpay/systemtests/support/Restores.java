@@ -53,6 +53,9 @@ public record Restores(Path backup, Path offlineDirectory, List<String> options)
             .withRetryTimeout(TestCluster.TIMEOUT)) {
       VersionedPolicy current = client.execute(BankCalls.getPolicy());
       if (current.currencyConfirmed() != null) {
+        assertThat(client.execute(BankCalls.readFeed(null, null, 100)).events())
+            .as("events of a ledger whose currency is unconfirmed")
+            .isEmpty();
         client.execute(
             BankCalls.updatePolicy(new VersionedPolicy(current.version(), current.policy(), true)));
       }

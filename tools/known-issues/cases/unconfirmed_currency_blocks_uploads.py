@@ -1,0 +1,26 @@
+"""While a restore has left the currency unconfirmed, `wallet gateways` fails. A phone therefore
+cannot take the restored cluster's TLS authority, and uploads nothing.
+
+CONTROL=1 takes the backup after the first deposit.
+"""
+
+from support.fault_harness import OFFPAY, FaultCluster, run_logged
+from support.harness import report_violations
+from support.phone_support import BASE_PORT, IS_CONTROL, TerminalWallet, start_new_cluster
+
+directory, cluster = start_new_cluster("run", node_count=1, shard_count=1)
+seller = TerminalWallet(cluster, "seller", deposit=1 if IS_CONTROL else None)
+cluster.run_command("backup", "create", directory / "backup", check=True)
+seller.sell_to(TerminalWallet(cluster, "payer", deposit=100, load=50), 10)
+cluster.destroy_cluster()
+arguments = [directory / "backup", "--offline-keys", cluster.directory / "offline"]
+seller.cluster = cluster = FaultCluster(
+    OFFPAY, directory / "new", BASE_PORT, 1, 1, restore_arguments=arguments
+)
+cluster.start_cluster()
+run_logged(cluster, "status")
+seller.run_logged("gateways")
+result = seller.run_logged("sync")
+report_violations(
+    ["the seller could not upload her payment"] * ("Packets uploaded: 1" not in result.stdout)
+)
