@@ -12,6 +12,7 @@
 
 - `owner_refund_of_decline_stays_open`: the owner's Java wallet has no record of a till's payment, and repeated that till's refund. Waiting with every such refund was rejected, because the bank would no longer list the refunds of ordinary sales.
   The id of a due refund now starts with 4 bytes of the payment's id, and only such a refund waits. At first that missed the refund that the owner sends on a till's report (`owner_manual_refund_of_decline_stays_open`), so the Java wallet now reads the reports before it refunds another device's sale.
+  It also looked for the decline before it had read the statement (`unsynchronized_refund_of_decline_stays_open`; `*_cancelledSaleThatOnlyTheStatementHas_*` failed before).
   One from a till of 0.6.0, or with an id that the app chose, is still repeated at once; the operator cancels it if its payment does not return.
 - `web_lost_decline_blocks_removal`: the waiting refund counted as unpaid, so the wallet could not be removed. It no longer counts, and has no notice.
 

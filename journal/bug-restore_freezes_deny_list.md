@@ -11,6 +11,7 @@ The Java wallet also forgets the date that an old gateway had confirmed. Droppin
 
 At first, relays compared dates before they had exchanged keys, so a seller without the epoch got the new list only in a second contact (`restored_deny_list_needs_second_contact`, from another model).
 The initiator now compares after the responder's keys, and sends its own list if the responder lacked keys. In `DenyListExchangeTest` only one side knows the epoch, which failed before.
+That repair no longer requested the newer list of a responder that lacked only a rotated key (`rotated_key_blocks_newer_deny_list`, from a third model). Now both lists travel; `*ResponderWithoutTheLatestKey_*` failed before.
 
 **Test.** `*RestoredBankWithAnEarlierDate_*` in `DenyListStoreTest`, `DenyListExchangeTest` and `restored-database.test.js` failed without the fix.
 

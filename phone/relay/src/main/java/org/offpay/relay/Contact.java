@@ -159,7 +159,9 @@ public final class Contact implements FrameEndpoint, AutoCloseable {
       return item;
     }
     // The list may fill a short contact, so it follows the packets and verdicts of both sides.
-    ContactMessage denyList = peerHasMore || items.hasQueuedItems() ? null : denyLists.pollList();
+    // A peer that has a list to send waits in the same way, so the side that requested it does not.
+    boolean awaitsPeer = peerHasMore && !denyLists.hasRequestedList();
+    ContactMessage denyList = awaitsPeer || items.hasQueuedItems() ? null : denyLists.pollList();
     if (denyList != null) {
       return denyList;
     }

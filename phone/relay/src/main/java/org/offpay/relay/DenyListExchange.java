@@ -22,6 +22,7 @@ final class DenyListExchange {
 
   private final RelayState state;
   private boolean isListQueued;
+  private boolean hasRequestedList;
   private int sentByteCount;
 
   private record Status(long issuedAtMillis, long checksum, boolean acceptsList) {
@@ -65,14 +66,18 @@ final class DenyListExchange {
     isListQueued =
         (isDateInDoubt ? new Status(0, peer.checksum(), peer.acceptsList()) : peer)
             .isOutdatedBy(local);
-    // With a list queued on both sides, each would wait for the other to finish.
-    if (!isListQueued && local.isOutdatedBy(peer)) {
+    hasRequestedList = local.isOutdatedBy(peer);
+    if (hasRequestedList) {
       output.accept(countBytes(new ContactMessage.DenyListRequest()));
     }
   }
 
   void queueList() {
     isListQueued = true;
+  }
+
+  boolean hasRequestedList() {
+    return hasRequestedList;
   }
 
   boolean hasQueuedList() {

@@ -63,6 +63,20 @@ class DenyListExchangeTest {
   }
 
   @Test
+  void contact_restoredBankAndResponderWithoutTheLatestKey_takesItsNewerList() throws IOException {
+    List<KeyCertificate> epoch = List.of(new RestoreEpoch(1, 1).signStatement(fixture.root));
+    List.of(sender, receiver).forEach(relay -> relay.addKeys(epoch, List.of()));
+    receiver.addKeys(List.of(fixture.certifySigner(fixture.createSigner(2))), List.of());
+    receiver.addDenyList(signList(1, 1));
+    sender.addDenyList(signList(2, 2));
+    fixture.advanceClock(Duration.ofMinutes(1));
+
+    runContact(receiver, sender);
+
+    assertThat(receiver.findDenyList()).contains(signList(2, 2));
+  }
+
+  @Test
   void contact_sameEntriesAtLaterTime_sendsNoList() throws IOException {
     int emptyByteCount = runContact(sender, receiver);
     receiver.addDenyList(signList(1, 3));

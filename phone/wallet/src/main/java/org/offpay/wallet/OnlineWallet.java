@@ -254,11 +254,11 @@ public final class OnlineWallet {
 
   private RefundResult sendNewRefund(RefundRequest request) throws IOException {
     writes.resumeAfterStatus();
-    Optional<PaymentRecord> stored = wallet.findPayment(request.paymentId());
-    if (!stored.isPresent()) {
+    if (!wallet.findPayment(request.paymentId()).isPresent()) {
       // Without its record, a reply that arrives later would pay for a sale with refunded money.
       askBank(Goal.EVERYTHING).requireAnswer();
     }
+    Optional<PaymentRecord> stored = wallet.findPayment(request.paymentId());
     boolean isDeclined =
         stored.isPresent()
             ? stored.get().isDeclined()

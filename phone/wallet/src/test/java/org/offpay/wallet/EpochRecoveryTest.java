@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.api.wallet.Decline;
+import org.offpay.api.wallet.RefundRequest;
 import org.offpay.protocol.Payment;
 import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.Verdict;
@@ -114,6 +115,26 @@ class EpochRecoveryTest {
     owner.online.synchronize();
     assertThat(bank.takeHttpCalls()).contains("POST refunds");
     assertThat(bank.getBalanceChange(owner.wallet.getId())).isZero();
+  }
+
+  @Test
+  void refundPayment_cancelledSaleThatOnlyTheStatementHas_marksTheId() throws IOException {
+    TestPhone payer = new TestPhone(bank, "ann");
+    TestPhone seller = new TestPhone(bank, "shop");
+    payer.loadAmount(1_000);
+    payer.wallet.payRequest(seller.wallet.requestPayment(100));
+    Payment payment = payer.getLatestPayment().getPayment();
+    seller.wallet.cancelRequest(payment.requestId());
+    payer.online.synchronize();
+
+    seller.online.refundPayment(RefundRequest.of(payment, 100));
+
+    RefundRequest paid =
+        seller
+            .device
+            .store()
+            .runTransaction(rows -> Schema.PAID_REFUNDS.scanAll(rows).findAny().orElseThrow());
+    assertThat(DeclineRefunds.matchesRequest(paid)).isTrue();
   }
 
   @Test
