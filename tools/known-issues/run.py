@@ -29,6 +29,9 @@ RESULTS = {
 }
 QUICK_TIMEOUT_SECONDS = 180
 SLOW_CASES = {
+    "burst_before_deadline_expires",
+    "full_disk_multiplies_copies",
+    "second_pause_expires_waiting_uploads",
     "late_receipts_under_overload",
     "paused_server_stays_unresponsive",
     "short_pauses_expire_timely_uploads",
