@@ -52,3 +52,5 @@ The fourth model found two more after a restore by release 0.6.0. Only their rep
 - `upgraded_policy_update_overwrites_newer`: adding 100 to every version gave one policy two valid versions, so a stale update got 200. Only a version up to 100 is raised now,
   and the reproduction passes. So if such a backup's version was above 100, a new update does not outrank the lost ones.
 - `old_tool_cannot_register_after_upgrade` is the cost named above, and stays. That tool reads a `key_version` above 0 as an enrolment, and a lockout needs one above the lost versions, from the same field.
+
+Both limits after a restore by 0.6.0 stay open, with the cases `upgraded_restore_undoes_new_policy` and `old_tool_cannot_register_after_upgrade`, which need that release.
