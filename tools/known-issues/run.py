@@ -29,6 +29,8 @@ RESULTS = {
 }
 QUICK_TIMEOUT_SECONDS = 180
 SLOW_CASES = {
+    "old_tool_cannot_register_after_upgrade",
+    "upgraded_restore_undoes_new_policy",
     "burst_before_deadline_expires",
     "full_disk_multiplies_copies",
     "second_pause_expires_waiting_uploads",
@@ -116,7 +118,8 @@ def main() -> None:
             result = run_case(name, arguments.executable, base_port, timeout_seconds)
         print(f"known issue {name}: {result}", flush=True)
 
-    names = arguments.names or sorted(case_names)
+    # Skipped cases come last, so that they take no ports.
+    names = arguments.names or sorted(case_names - SLOW_CASES) + sorted(SLOW_CASES)
     with ThreadPoolExecutor(max(1, len(os.sched_getaffinity(0)) // CORES_PER_CASE)) as executor:
         list(executor.map(report_case, range(len(names)), names))
 

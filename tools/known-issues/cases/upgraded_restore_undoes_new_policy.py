@@ -1,4 +1,4 @@
-"""A cluster that 0.6.0 restored is upgraded in its recovery period, with a policy version above 100.
+"""A cluster that 0.6.0 restored is upgraded in its recovery period, at a policy version above 100.
 Repeated lost updates must not undo a new one. OLD_OFFPAY names that release's bin/offpay.
 
 CONTROL=1 restores with the current release.
