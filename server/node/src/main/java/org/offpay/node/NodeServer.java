@@ -180,7 +180,7 @@ public final class NodeServer implements AutoCloseable {
             registry,
             () ->
                 warmUp.getCompletion().isDone()
-                    ? findReadinessProblem(replicas)
+                    ? findReadinessProblem(nodeId, topology, replicas)
                     : Optional.of("warming up")));
     LOGGER.info("Node {} listens on {}", nodeId, server.getAddress());
   }
@@ -191,15 +191,14 @@ public final class NodeServer implements AutoCloseable {
         replicaIndex, hostedShards.size(), Runtime.getRuntime().maxMemory());
   }
 
-  private static Optional<String> findReadinessProblem(HostedReplicas replicas) {
-    return replicas.listStatuses().stream()
-        .filter(status -> !status.caughtUp())
-        .map(
-            status ->
-                "the replica of shard %d is %s and has not caught up. %s"
-                    .formatted(status.shard(), status.role(), status.detail())
-                    .strip())
-        .findFirst();
+  private static Optional<String> findReadinessProblem(
+      int nodeId, DocumentWatcher<Topology> topology, HostedReplicas replicas) {
+    // In this order, a confirmed topology is never paired with an earlier placement.
+    boolean isTopologyKnown =
+        topology.findConfirmed().isPresent() || topology.getCurrent().version() > 0;
+    List<Integer> placedShards =
+        topology.getValue().getShardsOn(nodeId).stream().map(Topology.Shard::id).toList();
+    return Readiness.findProblem(replicas.listStatuses(), placedShards, isTopologyKnown);
   }
 
   private <T extends AutoCloseable> T addComponent(T component) {

@@ -1,0 +1,36 @@
+package org.offpay.node;
+
+import java.util.List;
+import java.util.Optional;
+import org.offpay.ledgerclient.shard.ReplicaStatus;
+
+/** Decides whether a node is ready, so that an operator may stop the next one. */
+final class Readiness {
+  private Readiness() {}
+
+  /**
+   * Returns why the node is not ready.
+   *
+   * @param placedShards the shards that its topology places on it
+   * @param isTopologyKnown false while that topology may be only its directory's initial one
+   */
+  static Optional<String> findProblem(
+      List<ReplicaStatus> statuses, List<Integer> placedShards, boolean isTopologyKnown) {
+    if (statuses.isEmpty() && !isTopologyKnown) {
+      return Optional.of("no node has told it yet whether it has replicas");
+    }
+    for (int shard : placedShards) {
+      if (statuses.stream().noneMatch(status -> status.shard() == shard)) {
+        return Optional.of("the replica of shard %d has not started".formatted(shard));
+      }
+    }
+    return statuses.stream()
+        .filter(status -> !status.caughtUp())
+        .map(
+            status ->
+                "the replica of shard %d is %s and has not caught up. %s"
+                    .formatted(status.shard(), status.role(), status.detail())
+                    .strip())
+        .findFirst();
+  }
+}
