@@ -1,4 +1,4 @@
-# Refunds to an unavailable shard delay a web wallet's load (open)
+# Refunds to an unavailable shard delay a web wallet's load
 
 `web_unavailable_refunds_delay_load`. Found by an independent model, testing [the repair of refunds during an outage](bug-unanswered_refund_blocks_load.md). It was seen once, and not repeated.
 
@@ -6,8 +6,8 @@
 
 **Cause**, by the code. While the statement is unavailable, a synchronization tries each new refund in turn, and each waits for a timeout of the gateway. A load waits for the next synchronization.
 
-**Fix.** None was attempted. The repair stays, because before it no refund at all went out during such an outage.
+**Fix.** A synchronization skips the remaining refunds to a shard that has failed twice.
 
-**Test.** None.
+**Test.** `synchronizeWallet_manyRefundsToAnUnavailableShard_*` in `restored-database.test.js`, which fails without the fix.
 
-**Cost.** About 5 s for each such refund in each synchronization, until the shard returns.
+**Cost.** Two timeouts for each unavailable shard in each synchronization, until it returns.

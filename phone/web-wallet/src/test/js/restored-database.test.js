@@ -388,3 +388,21 @@ test("synchronizeWallet_unavailableStatementAndOnePayer_paysTheOtherRefund", asy
 
   assert.equal((await simulation.getBankAccount(payee)).balance, OPENING_BALANCE + 100);
 });
+
+test("synchronizeWallet_manyRefundsToAnUnavailableShard_waitsForOnlyTwo", async () => {
+  const { simulation, payer, payee } = await startMarket();
+  const { paymentId } = await runSale(payer, payee, 100);
+  await synchronizeWallet(payee);
+  for (const amount of [1, 2, 3, 4, 5]) await queueRefund(payee, paymentId, amount);
+  simulation.gateway.unavailablePart = "statement";
+  const attemptedBodies = new Set();
+  simulation.network = async (target, options, forward) => {
+    if (!target.endsWith("/refunds")) return forward();
+    attemptedBodies.add(await new Response(options.body).text());
+    return Response.json({ code: "unavailable" }, { status: 503 });
+  };
+
+  await assert.rejects(synchronizeWallet(payee), /unavailable/);
+
+  assert.equal(attemptedBodies.size, 2);
+});

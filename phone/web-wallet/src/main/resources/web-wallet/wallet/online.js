@@ -91,14 +91,22 @@ async function synchronizeAccount(store, session) {
 }
 
 /**
- * Sends each new refund on its own, because it needs only the shards of its two wallets.
+ * Sends each new refund on its own, because it needs only the shards of its two wallets. Each
+ * failure takes a gateway's timeout, so it skips a payer's shard that has failed twice.
  * @param {Store} store
  */
 async function tryNewRefunds(store) {
+  /** @type {Map<string | undefined, number>} */
+  const failureCounts = new Map();
   for (const queued of await store.database.getAllFromIndex("refunds", "state", "queued")) {
     if (isLostRefund(queued)) continue;
-    await Promise.allSettled([
-      sendQueuedRefunds(store, ({ refundId }) => refundId === queued.refundId),
-    ]);
+    const record = await store.database.get("payments", queued.paymentId);
+    // A wallet id starts with the 4 hex digits of its shard.
+    const shard = record?.payment.payer.slice(0, 4);
+    const failureCount = failureCounts.get(shard) ?? 0;
+    if (failureCount >= 2) continue;
+    await sendQueuedRefunds(store, ({ refundId }) => refundId === queued.refundId).catch(() =>
+      failureCounts.set(shard, failureCount + 1),
+    );
   }
 }
