@@ -1,4 +1,4 @@
-# Open: a gateway that is behind with its sockets dates uploads too late
+# A gateway that is behind with its sockets dates uploads too late
 
 `burst_before_deadline_expires` and `second_pause_expires_waiting_uploads`. Found by an independent model, testing [the dating after a pause](bug-paused_gateway_expires_timely_upload.md).
 
@@ -8,8 +8,9 @@ while uploads waited for the byte budget made 1,360 of 4,000 expire. Both depend
 **Causes,** from the code. The delay of reading is measured only after a pause, and otherwise assumed to be at most 1 s during an overload and 0 outside it. Only the latest pause is remembered, so a second one
 loses the date of the uploads that still wait from the first.
 
-**Not attempted.** Probing the sockets continuously, and fixing an upload's date when its wait starts, should end both.
+**Fix of the second.** The gateway remembers its last 128 pauses. The new case of `ArrivalTimeEstimatorTest` fails without that. With a busy loop on each of its two cores,
+the script expired 1,288 to 2,668 payments in three runs before, and none in three after. On idle cores it also passed before. It is now among the regression scripts.
 
-**Tests.** The known issues' cases of these names, which run on demand.
+**Open: the burst.** Probing the sockets continuously should end it, and was not attempted. Its case runs on demand.
 
-**Cost.** None, since nothing was changed.
+**Cost.** A late packet that was read just after an earlier pause can settle, as one after the latest could.

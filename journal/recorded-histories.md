@@ -76,6 +76,9 @@ It was not adopted, because one run cannot tell it from the build that passed on
 Seed 3 did not finish: seven minutes after the cluster was healthy again, 11 uploads still waited. A heap dump showed that each `DatagramExchange` had measured a round trip of 38 to 60 s,
 from which its timeouts double without a limit. That is the shipped client's class, which has since been fixed. On a later build, seeds 1 to 4 passed both checkers, with 112 faults.
 
+On a91b3587, with four cores that a test run shared and a load average near 100, seed 1 passed and seed 2 failed: verdicts took up to 128 s, and the benchmark counted 60 other violations of check 1.
+The servers reported each other unresponsive even before the first fault. It was not traced further.
+
 ## Features under faults
 
 Seed 1 **failed**: 120 payments settled that were first sent 2 to 7 s after their deadline. Each had been withheld while a gateway was down, and settled when that gateway returned, 80 of them through it.

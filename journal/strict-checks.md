@@ -90,3 +90,8 @@ A model found both by tracing every attempt of an overload run.
 `HistoryCheckerTest.checkHistory_timelyAttemptOfExpiredPayment_*` covers the second, and the timing of a single datagram. The first has no test, because it takes 30 s.
 
 An independent model found that the second change also let a payment expire that the gateway had answered with `pending` before it was killed. Such an answer forbids expiry again, whatever becomes of the gateway.
+
+## Variants of the import files
+
+106 variants of a deposit file and a wallet file, as people save them, gave no silent misread and no crash. 71 gave the same result, and 34 were refused, such as those with
+exponents, unknown columns or total rows. An emptied `opening_balance` counts as none.

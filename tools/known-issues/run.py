@@ -33,7 +33,6 @@ SLOW_CASES = {
     "upgraded_restore_undoes_new_policy",
     "burst_before_deadline_expires",
     "full_disk_multiplies_copies",
-    "second_pause_expires_waiting_uploads",
     "late_receipts_under_overload",
     "paused_server_stays_unresponsive",
     "short_pauses_expire_timely_uploads",

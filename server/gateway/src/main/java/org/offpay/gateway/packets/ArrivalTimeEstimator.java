@@ -1,5 +1,7 @@
 package org.offpay.gateway.packets;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -24,6 +26,13 @@ final class ArrivalTimeEstimator {
   // An overloaded event loop reads this late, until this long after the last refusal.
   private static final long OVERLOAD_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long OVERLOAD_DURATION_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private static final int MAX_EARLIER_PAUSE_COUNT = 128;
+
+  private record Pause(long startNanos, long drainEndNanos) {}
+
+  /** Newest first. A request that was read in one's drain may still wait for the byte budget. */
+  private final Deque<Pause> earlierPauses = new ArrayDeque<>();
 
   /** Its result completes once the event loops have read what is in their sockets at the call. */
   volatile Supplier<CompletableFuture<?>> inputProbe =
@@ -67,6 +76,10 @@ final class ArrivalTimeEstimator {
   synchronized long findEarliestArrivalNanos(long nowNanos, long unreadNanos) {
     if (nowNanos - lastTickNanos >= MIN_PAUSE_NANOS) {
       if (lastTickNanos - drainEndNanos >= 0) {
+        earlierPauses.addFirst(new Pause(pauseStartNanos, drainEndNanos));
+        if (earlierPauses.size() > MAX_EARLIER_PAUSE_COUNT) {
+          earlierPauses.removeLast();
+        }
         pauseStartNanos = lastTickNanos;
       }
       pauseEndNanos = nowNanos;
@@ -85,8 +98,14 @@ final class ArrivalTimeEstimator {
     if (nowNanos - gapDrainEndNanos < 0 && gapStartNanos - arrivalNanos < 0) {
       arrivalNanos = gapStartNanos;
     }
-    return arrivalNanos - pauseStartNanos > 0 && arrivalNanos - drainEndNanos < 0
-        ? pauseStartNanos
-        : arrivalNanos;
+    if (arrivalNanos - pauseStartNanos > 0) {
+      return arrivalNanos - drainEndNanos < 0 ? pauseStartNanos : arrivalNanos;
+    }
+    for (Pause pause : earlierPauses) {
+      if (arrivalNanos - pause.startNanos() > 0) {
+        return arrivalNanos - pause.drainEndNanos() < 0 ? pause.startNanos() : arrivalNanos;
+      }
+    }
+    return arrivalNanos;
   }
 }

@@ -69,4 +69,19 @@ class ArrivalTimeEstimatorTest {
 
     assertThat(arrivalMillis).containsExactly(100, 100, 100, 1_000, 1_000, 1_000, 1_800);
   }
+
+  @Test
+  void findEarliestArrivalNanos_requestWaitsThroughASecondPause_isDatedAtTheFirst() {
+    long stepNanos = 100_000_000;
+    ArrivalTimeEstimator twicePaused = new ArrivalTimeEstimator(0);
+    twicePaused.findEarliestArrivalNanos(stepNanos);
+    for (int step = 100; step <= 120; step++) {
+      twicePaused.findEarliestArrivalNanos(step * stepNanos);
+    }
+
+    assertThat(twicePaused.findEarliestArrivalNanos(140 * stepNanos, 39 * stepNanos))
+        .isEqualTo(stepNanos);
+    assertThat(twicePaused.findEarliestArrivalNanos(140 * stepNanos, 30 * stepNanos))
+        .isEqualTo(110 * stepNanos);
+  }
 }
