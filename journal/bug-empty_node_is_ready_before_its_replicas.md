@@ -13,4 +13,6 @@ topology.
 
 **Test.** `ReadinessTest`, whose two cases fail without those conditions.
 
+Seed 4 then passed.
+
 **Cost.** A node without replicas and with only its initial topology is not ready until another node has confirmed it.

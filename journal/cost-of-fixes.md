@@ -66,3 +66,15 @@ The medians rose by 13% for gateway CPU, 12% for node CPU and 19% for p99.
 
 The median sum rose from 51.7 to 56.6 us for first copies (9%), mostly on the nodes, and from 339 to 352 us for phones (4%, within the range).
 The p99 was 133 to 134 ms against 129 to 134 for first copies, and 144 to 146 against 145 to 147 for phones.
+
+## The last build
+
+The first workload with 50,000 payers and 5,000 payees. All runs passed, those of 5e10436a with no exemption used.
+
+| | 0.6.0 | 5e10436a |
+|---|--:|--:|
+| Gateway CPU per new payment, us | 424, 469, 453 | 502, 458, 492 |
+| Node CPU per new payment, us | 526, 555, 526 | 557, 546, 585 |
+| Upload p99, ms | 829, 795, 845 | 869, 821, 825 |
+
+The medians rose by 9% for gateway CPU and 6% for node CPU.

@@ -79,6 +79,10 @@ from which its timeouts double without a limit. That is the shipped client's cla
 On a91b3587, with four cores that a test run shared and a load average near 100, seed 1 passed and seed 2 failed: verdicts took up to 128 s, and the benchmark counted 60 other violations of check 1.
 The servers reported each other unresponsive even before the first fault. It was not traced further.
 
+Seed 2 failed again on 5e10436a, on four cores of its own that the servers nearly saturated: 371 verdicts were late, the longest upload took 60 s, 7 payments were decided after 97 to 116 s,
+and 8 reads failed check 7. The history check found no other violation. The last two findings fit hang-ups that were lost with a wiped gateway, but were not traced.
+On 4186fb5b and the same cores, the benchmark passed and 143 verdicts were late, so a regression is not excluded. Seeds 3 and 4 did not finish on these builds.
+
 ## Features under faults
 
 Seed 1 **failed**: 120 payments settled that were first sent 2 to 7 s after their deadline. Each had been withheld while a gateway was down, and settled when that gateway returned, 80 of them through it.

@@ -29,6 +29,8 @@ RESULTS = {
 }
 QUICK_TIMEOUT_SECONDS = 180
 SLOW_CASES = {
+    "short_pause_expires_waiting_upload",
+    "stale_cache_reports_ready",
     "old_tool_cannot_register_after_upgrade",
     "upgraded_restore_undoes_new_policy",
     "burst_before_deadline_expires",
