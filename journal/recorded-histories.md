@@ -17,7 +17,7 @@ range of the file or the listing of the directory, and a power loss rebuilds the
 | Seed 2 at `9e5fb55e`, with the second fsync: all nodes replaced, one shard added | 39 power losses, 12 empty and 8 old disks, 15 blocked disks, 4 kills, 5 reboots | Passed. 5,176 cases needed `outage`, and none another exemption. Seven topology commands failed, said what was unavailable, and succeeded when repeated. |
 | Seed 3, same build | Two blocked disks | **Failed**: `status` exited with 0, but had returned 4 s after the 25 s of the block. The disks now stay blocked until it returns. It then exited with 1, having read the cluster 31 s into the block. That run was stopped there for lack of time. |
 
-On a later build, seeds 2 and 3 ran to the end with `--payments-per-s 200`. Both failed only the check of the bank's time, which showed [a bug](bug-blocked_disks_freeze_bank_time.md).
+On a later build, seeds 2 and 3 ran to the end with `--payments-per-s 200`. Both failed only the check of the bank's time, which showed [a bug](bugs/blocked_disks_freeze_bank_time.md).
 
 ## Overload
 
@@ -26,7 +26,7 @@ the best 5 s, could not tell whether the load had saturated them.
 
 | Load | Payments | Decided over 30 s after acceptance | Settled, though first sent over 2 s late | Excused by the benchmark |
 |---|--:|---|--:|---|
-| 10 times, before [unread refusals](bug-late_receipts_under_overload.md) counted as hang-ups | 928,000 | About 29,000 hang-ups to running gateways, after up to 277 s | 36 | `refusal` 718,246, `gateway_loss` 6,717, `outage` 888 |
+| 10 times, before [unread refusals](bugs/late_receipts_under_overload.md) counted as hang-ups | 928,000 | About 29,000 hang-ups to running gateways, after up to 277 s | 36 | `refusal` 718,246, `gateway_loss` 6,717, `outage` 888 |
 | 10 times | 928,000 | **36**, in four requests, after 34 to 35 s | 0 | `refusal` 690,169, `gateway_loss` 6,481, `outage` 1,769 |
 | 5 times | 928,000 | 0 | **233**, by 2 to 4 s | `refusal` 699,727, `gateway_loss` 7,276, `outage` 1,034 |
 | 2 times | 570,000 | **3**, after 31.7 s | 0 | `refusal` 371,227, `gateway_loss` 1,707 |
@@ -45,9 +45,9 @@ That was 12,235 payments/s, on a shared machine. Each row is one run of a differ
 
 | Load | History check | Benchmark |
 |---|---|---|
-| 2 times | Passed | **Failed**: 65,000 late packets got no verdict, which showed [a livelock](bug-withheld_retries_sustain_overload.md) |
+| 2 times | Passed | **Failed**: 65,000 late packets got no verdict, which showed [a livelock](bugs/withheld_retries_sustain_overload.md) |
 | 2 times, after that fix | Passed | Only late receipts among the 20 listed of 8,059 violations; that version could hide others behind them |
-| 10 times | Passed; its count of exemptions was stopped after 10 minutes | **Failed** check 7: [hang-ups were lost with a wiped gateway](bug-overload_drops_delivered_packets.md), over 3 s after it had read them |
+| 10 times | Passed; its count of exemptions was stopped after 10 minutes | **Failed** check 7: [hang-ups were lost with a wiped gateway](bugs/overload_drops_delivered_packets.md), over 3 s after it had read them |
 | 5 times, with builds on the servers' cores | **Failed**: 364 payments were decided late, some after 102 s | **Failed**: 25,931 violations of check 1 |
 
 No payment settled late. Most of the 364 were sent in 24 requests to a gateway 2 s after its restart, while the other was down; their clients read no answer. They were not traced. The violations of the benchmark that were
@@ -56,7 +56,7 @@ listed are payments that were written to a gateway that had just been killed, an
 ### After tracing every attempt
 
 A build that logged each attempt on both sides showed four causes: [packets that the benchmark had never sent](strict-checks.md#two-demands-that-no-gateway-can-meet) (they fit the 364), its rule for attempts to a killed gateway,
-[hang-ups on one disk](bug-hangup_backlog_lost_with_gateway.md), and [a lagging scheduler](bug-overloaded_gateway_lags.md). These are all runs of the unpatched builds that followed, with `--capacity 12235` and seed 1,
+[hang-ups on one disk](bugs/hangup_backlog_lost_with_gateway.md), and [a lagging scheduler](bugs/overloaded_gateway_lags.md). These are all runs of the unpatched builds that followed, with `--capacity 12235` and seed 1,
 on a machine whose other cores were overloaded. The history check was stopped once it had listed its violations, before it had counted its exemptions.
 
 | Commit | Load | History check | Benchmark, apart from late receipts | Late receipts |
@@ -89,7 +89,7 @@ Seed 1 **failed**: 120 payments settled that were first sent 2 to 7 s after thei
 That fits P3's limit for a gateway that has not yet heard from the shard; it was not traced. Another 629 uploads waited over 30 s for a verdict, all of them late packets during such a hold, which led to the excuse
 `expiry_hold`. Every other check passed, also for 480 `pending` packets whose gateway was wiped, and so did the restore. 16 cases needed `gateway_down`.
 
-A later run, with both compilers and a restore without the old spools, failed only for 40 [late settlements at a gateway that had started during an outage](bug-late_payment_settles_before_first_answer.md).
+A later run, with both compilers and a restore without the old spools, failed only for 40 [late settlements at a gateway that had started during an outage](bugs/late_payment_settles_before_first_answer.md).
 
 ## The slow-node workload
 
@@ -100,7 +100,7 @@ All checks passed, but the target was missed again: the longest uploads took 13.
 with a p99 of up to 8.3 s. That build preceded the limit on datagram timeouts.
 
 To find the cause, the same workload ran in three variants side by side on an otherwise idle machine with 32 AMD EPYC cores, the servers of each on four. There were six runs of a development build of 0.7.0;
-the even ones had [the second fsync](bug-override_resumes_truncated_log.md#damage-to-the-last-01-s). All checks passed.
+the even ones had [the second fsync](bugs/override_resumes_truncated_log.md#damage-to-the-last-01-s). All checks passed.
 
 | Generator | Datagram loss | Longest upload of each run, s | Worst p99.9, s | Longest read, s | Fallbacks to HTTPS |
 |---|---|---|--:|--:|---|

@@ -18,7 +18,7 @@ Known bug 26. An independent model, reading the checkers, found that the benchma
 - **`gateway_down`.** A packet that is only on a stopped or cut-off gateway cannot reach its shard.
 - **`both_copies`.** `pending` is given while a shard has no majority, so it cannot wait for a majority of copies. A client cannot see which node has the copy, so any node counts.
 - **`expiry_hold`.** While a silent gateway may hold a timely copy, a late packet can be neither rejected nor settled. P2 covers only unexpired payments. This excuse is new, since 0.6.0 settled such packets.
-- **`gateway_pause`.** [A paused gateway](bug-paused_gateway_expires_timely_upload.md) cannot tell when a packet reached its socket, and must not expire a timely one.
+- **`gateway_pause`.** [A paused gateway](bugs/paused_gateway_expires_timely_upload.md) cannot tell when a packet reached its socket, and must not expire a timely one.
   At first this covered every late settlement during the pause, which is when a hold tests the other gateways. An independent model limited it to receipts after the pause. Another limited it to payments that were sent to the paused gateway, which a history now records as `send`.
 - **`refusal`.** No order of work settles more than 30 s of capacity within 30 s.
 
@@ -42,7 +42,7 @@ An independent model compared the tests with those of 0.6.0.
 | `TrafficCountersTest` had no count that goes backwards | Both cases are back. They failed, because the console had lost its maximum and would have shown a negative rate. It has it again. |
 | The gateway simulations accepted a hang-up's `retry` once its spooling had begun | The packet must be in a spool file, which the test reads, or be decided |
 | The crowd simulator's audit subtracted a payment that both copies of a clone list | Both must have it as settled, and with the same receipt if both have one (`MergedPaymentsTest`) |
-| `RoutingTest` had lost the corrected fast clock | It is back. The packet leaves when the bank confirms its drop day, since [no clock may delete it](bug-relay_drops_packets_after_clock_reset.md). |
+| `RoutingTest` had lost the corrected fast clock | It is back. The packet leaves when the bank confirms its drop day, since [no clock may delete it](bugs/relay_drops_packets_after_clock_reset.md). |
 | `DocumentWatcherTest` skipped the time before a node's first poll | It requires the refusal until then |
 | `GatewayBacklogsTest` had no bound on a hold | The bound of 45 s expired timely payments, and no timeout can tell a dead gateway from one that is cut off. The test requires that a removal ends the hold at the next report. |
 | `WalletTab` waits for the home screen after Back | Unchanged. The wait is one more assertion, and the test of a double tap does not use it. |
