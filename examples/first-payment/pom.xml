@@ -25,7 +25,7 @@
     <dependency>
       <groupId>org.offpay</groupId>
       <artifactId>offpay-wallet</artifactId>
-      <version>0.7.0</version>
+      <version>0.8.0</version>
     </dependency>
   </dependencies>
 

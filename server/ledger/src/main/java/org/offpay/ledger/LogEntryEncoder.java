@@ -27,7 +27,7 @@ public final class LogEntryEncoder {
   public static final int PLAIN_FORMAT = EntryFormat.V1;
 
   /** The payments are {@code count:i32} and that many of {@link PackedPayment}. */
-  public static final int LATEST_FORMAT = EntryFormat.V5;
+  public static final int LATEST_FORMAT = EntryFormat.V6;
 
   private static final int HEADER_LENGTH = 2 + Long.BYTES + Integer.BYTES;
 

@@ -92,7 +92,7 @@ public record RestoredLedger(Ledger ledger) {
   public void setRestorePoint(int shardCount, RestorePoint point) {
     Shard shard = getShard();
     // The rules of the recovery period hold from the first request on.
-    shard.format.advanceTo(EntryFormat.V5);
+    shard.format.advanceTo(EntryFormat.V6);
     shard.transfers.raiseShardCount(shardCount);
     shard.openWrites.holdAllWrites();
     shard.restore.writePoint(point, shard.openWrites.isRecovering());
