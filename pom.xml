@@ -26,6 +26,7 @@
     <module>server/ledger-client</module>
     <module>server/consensus</module>
     <module>server/node</module>
+    <module>server/banking</module>
     <module>server/gateway</module>
     <module>ops/admin</module>
     <module>ops/audit</module>

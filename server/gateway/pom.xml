@@ -19,6 +19,11 @@
     </dependency>
     <dependency>
       <groupId>org.offpay</groupId>
+      <artifactId>offpay-banking</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.offpay</groupId>
       <artifactId>offpay-crypto</artifactId>
       <version>${project.version}</version>
     </dependency>

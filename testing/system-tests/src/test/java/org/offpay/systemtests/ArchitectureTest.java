@@ -53,7 +53,10 @@ class ArchitectureTest {
           entry("consensus", "io cluster transport ledgerclient"),
           entry("node", "protocol ledger io storage cluster transport ledgerclient consensus"),
           entry("api", "protocol"),
-          entry("gateway", "protocol crypto ledger.api io cluster transport ledgerclient api"),
+          entry("banking", "protocol crypto ledger.api cluster transport ledgerclient api"),
+          entry(
+              "gateway",
+              "protocol crypto ledger.api io cluster transport ledgerclient api banking"),
           entry("client", "protocol api"),
           entry("wallet", "protocol api client"),
           entry("relay", "protocol api client"),
@@ -64,7 +67,7 @@ class ArchitectureTest {
           entry("audit", "protocol crypto api client admin"),
           entry(
               "console",
-              "protocol ledger.api cluster transport ledgerclient api gateway client admin"),
+              "protocol ledger.api cluster transport ledgerclient api banking gateway client admin"),
           entry(
               "localcluster",
               "protocol ledger.api cluster transport ledgerclient consensus api client admin"),

@@ -13,17 +13,17 @@ import org.offpay.api.bank.RegistrationResults;
 import org.offpay.api.bank.WithdrawalResults;
 import org.offpay.api.fraud.PaymentRole;
 import org.offpay.api.history.StatementPage;
-import org.offpay.gateway.banking.BankOperations;
-import org.offpay.gateway.banking.BatchPacer;
-import org.offpay.gateway.banking.Claims;
-import org.offpay.gateway.banking.ConsumerRegistry;
-import org.offpay.gateway.banking.Enrolments;
-import org.offpay.gateway.banking.LedgerSnapshots;
-import org.offpay.gateway.banking.OpenWriteService;
-import org.offpay.gateway.banking.Payments;
-import org.offpay.gateway.banking.Transactions;
-import org.offpay.gateway.banking.WalletDevices;
-import org.offpay.gateway.banking.WalletService;
+import org.offpay.banking.BankOperations;
+import org.offpay.banking.BatchPacer;
+import org.offpay.banking.Claims;
+import org.offpay.banking.ConsumerRegistry;
+import org.offpay.banking.Enrolments;
+import org.offpay.banking.LedgerSnapshots;
+import org.offpay.banking.OpenWriteService;
+import org.offpay.banking.Payments;
+import org.offpay.banking.Transactions;
+import org.offpay.banking.WalletDevices;
+import org.offpay.banking.WalletService;
 
 /** Binds {@link BankEndpoints} to their operations. */
 final class BankRoutes {

@@ -10,7 +10,7 @@ import org.offpay.api.ApiException;
 import org.offpay.api.ErrorCode;
 import org.offpay.api.Problem;
 import org.offpay.api.bank.BatchItem;
-import org.offpay.gateway.banking.BatchPacer;
+import org.offpay.banking.BatchPacer;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
 import org.offpay.ledgerclient.shard.ShardUnavailableException;

@@ -13,9 +13,9 @@ import org.offpay.api.history.StatementPage;
 import org.offpay.api.wallet.AllowancePage;
 import org.offpay.api.wallet.RefundRequest;
 import org.offpay.api.wallet.RefundResult;
-import org.offpay.gateway.banking.AuthenticatedWallet;
-import org.offpay.gateway.banking.BankOperations;
-import org.offpay.gateway.banking.SignedRequest;
+import org.offpay.banking.AuthenticatedWallet;
+import org.offpay.banking.BankOperations;
+import org.offpay.banking.SignedRequest;
 import org.offpay.gateway.packets.RequestVerifier;
 
 /** Binds {@link PublicEndpoints} to their operations. */

@@ -6,7 +6,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.offpay.api.ApiException;
 import org.offpay.api.ErrorCode;
-import org.offpay.gateway.banking.BankOperations;
+import org.offpay.banking.BankOperations;
 import org.offpay.ledgerclient.LedgerClient;
 
 /**

@@ -5,7 +5,7 @@ import org.offpay.api.ApiException;
 import org.offpay.api.ErrorCode;
 import org.offpay.api.Problem;
 import org.offpay.api.PublicEndpoints;
-import org.offpay.gateway.banking.BankContext;
+import org.offpay.banking.BankContext;
 import org.offpay.gateway.budget.WorkClass;
 import org.offpay.gateway.http.RequestHandler;
 import org.offpay.gateway.http.Route;

@@ -1,0 +1,104 @@
+package org.offpay.banking;
+
+import org.jspecify.annotations.Nullable;
+import org.offpay.api.Validation;
+import org.offpay.api.history.EventType;
+import org.offpay.api.history.LedgerEvent;
+import org.offpay.api.history.RefundDetails;
+import org.offpay.api.wallet.RefundId;
+import org.offpay.ledger.api.feed.FeedCodec;
+import org.offpay.ledger.api.feed.FeedEvent;
+import org.offpay.ledger.api.feed.FeedEvent.AllowanceIssued;
+import org.offpay.ledger.api.feed.FeedEvent.Compensated;
+import org.offpay.ledger.api.feed.FeedEvent.Deposited;
+import org.offpay.ledger.api.feed.FeedEvent.EscrowReleased;
+import org.offpay.ledger.api.feed.FeedEvent.PaymentDecided;
+import org.offpay.ledger.api.feed.FeedEvent.Refunded;
+import org.offpay.ledger.api.feed.FeedEvent.Withdrawn;
+import org.offpay.ledger.api.feed.FeedRecord;
+import org.offpay.ledger.api.feed.RefundOrigin;
+import org.offpay.protocol.Allowance;
+import org.offpay.protocol.DeviceId;
+import org.offpay.protocol.Outcome;
+import org.offpay.protocol.PaymentId;
+import org.offpay.protocol.RequestId;
+import org.offpay.protocol.SignedPayment;
+import org.offpay.protocol.WalletId;
+import org.offpay.protocol.encoding.ByteText;
+
+/** Converts one archive record to its form in the API. */
+record EventConversion(
+    int shard, long position, FeedEvent event, @Nullable RefundOrigin refundOrigin) {
+  static LedgerEvent convertRecord(int shard, FeedRecord record) {
+    return new EventConversion(
+            shard, record.position(), record.decode(), FeedCodec.findRefundOrigin(record.bytes()))
+        .convertEvent();
+  }
+
+  private LedgerEvent convertEvent() {
+    if (event instanceof PaymentDecided payment) {
+      boolean isSettled = payment.decision().outcome() == Outcome.SETTLED;
+      return createEvent(
+          isSettled ? EventType.PAYMENT : EventType.OVERSPEND,
+          isSettled ? payment.payee() : null,
+          PaymentId.compute(payment.signedPayment(), 0).toString(),
+          SignedPayment.decode(payment.signedPayment()),
+          null);
+    }
+    if (event instanceof AllowanceIssued issue) {
+      Allowance allowance = AllowanceService.toAllowance(issue.terms());
+      return createEvent(EventType.ALLOWANCE, null, allowance.id().toString(), null, allowance);
+    }
+    if (event instanceof Deposited deposit) {
+      return createEvent(EventType.DEPOSIT, null, deposit.externalReference());
+    }
+    if (event instanceof Withdrawn withdrawal) {
+      return createEvent(EventType.WITHDRAWAL, null, withdrawal.externalReference());
+    }
+    if (event instanceof EscrowReleased release) {
+      return createEvent(EventType.ESCROW_RELEASE, null, ByteText.encodeHex(release.allowanceId()));
+    }
+    if (event instanceof Refunded refund) {
+      return createEvent(
+          EventType.REFUND, refund.recipient(), ByteText.encodeHex(refund.paymentId()));
+    }
+    Compensated compensation = (Compensated) event;
+    return createEvent(
+        EventType.COMPENSATION,
+        compensation.recipient(),
+        ByteText.encodeHex(compensation.paymentId()));
+  }
+
+  private LedgerEvent createEvent(EventType type, @Nullable WalletId recipient, String reference) {
+    return createEvent(type, recipient, reference, null, null);
+  }
+
+  private LedgerEvent createEvent(
+      EventType type,
+      @Nullable WalletId recipient,
+      String reference,
+      @Nullable SignedPayment payment,
+      @Nullable Allowance allowance) {
+    return new LedgerEvent(
+        shard,
+        position,
+        event.timeMillis(),
+        type,
+        event.wallet(),
+        Validation.clampInteger(event.amount()),
+        recipient,
+        reference,
+        payment,
+        allowance,
+        refundOrigin == null ? null : describeRefund(refundOrigin));
+  }
+
+  private static RefundDetails describeRefund(RefundOrigin origin) {
+    return new RefundDetails(
+        new RefundId(origin.refundId()),
+        new DeviceId(origin.deviceId()),
+        origin.serial(),
+        new RequestId(origin.requestId()),
+        Validation.clampInteger(origin.createdAtMillis()));
+  }
+}

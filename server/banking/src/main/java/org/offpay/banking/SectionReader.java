@@ -1,0 +1,185 @@
+package org.offpay.banking;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.offpay.api.ApiException;
+import org.offpay.api.ErrorCode;
+import org.offpay.api.PublicEndpoints;
+import org.offpay.api.history.Cursor;
+import org.offpay.api.history.StatementPage;
+import org.offpay.api.history.StatementQuery;
+import org.offpay.api.wallet.AllowancePage;
+import org.offpay.api.wallet.DenyListUpdate;
+import org.offpay.api.wallet.PayeeIdentity;
+import org.offpay.ledger.api.query.ReadSyncState;
+import org.offpay.ledgerclient.ReadConsistency;
+import org.offpay.protocol.DenyList;
+import org.offpay.protocol.DeviceId;
+import org.offpay.protocol.WalletId;
+import org.offpay.protocol.request.HttpCall;
+import org.offpay.protocol.request.WalletAuthorization;
+import org.offpay.protocol.sync.SyncBalance;
+import org.offpay.protocol.sync.SyncHoldings;
+import org.offpay.protocol.sync.SyncSection;
+import org.offpay.protocol.sync.SyncSection.BalanceRead;
+import org.offpay.protocol.sync.SyncStatus;
+import org.offpay.protocol.sync.WalletVersions;
+
+/**
+ * The ledger reads for the signed section of one sync request. The status is read while its
+ * signature is verified, so that it shares a dispatch with its packets, but no result is released
+ * before.
+ */
+public final class SectionReader {
+  private static final HttpCall CALL = new HttpCall("POST", PublicEndpoints.SYNC_PATH, new byte[0]);
+
+  private final BankOperations bank;
+  private final SyncSection.Claims claims;
+  private final WalletId wallet;
+  private final SignedRequest request;
+  private final CompletableFuture<Boolean> signatureCheck;
+
+  /** The status, with what it was computed from. */
+  public record StatusRead(
+      SyncStatus status, ReadSyncState.Result state, @Nullable DenyList denyList) {
+    public @Nullable DenyList findDenyListUpdate(SyncHoldings holdings) {
+      return holdings.versions().lacksDenyList(status.versions()) ? denyList : null;
+    }
+
+    public @Nullable Long findDenyListDate() {
+      return denyList == null ? null : denyList.getIssuedAtMillis();
+    }
+  }
+
+  public SectionReader(
+      BankOperations bank, SyncSection section, CompletableFuture<Boolean> signatureCheck) {
+    this.bank = bank;
+    this.signatureCheck = signatureCheck;
+    claims = section.claims();
+    wallet = claims.wallet();
+    request =
+        new SignedRequest(
+            new WalletAuthorization(
+                wallet, claims.key(), claims.expiresAtMillis(), 0, section.signature()),
+            CALL);
+  }
+
+  /** Asks the home shard alone. The result is null if the section reads no status. */
+  public CompletableFuture<@Nullable StatusRead> readStatus() {
+    if (!claims.readsStatus() || isKnownInvalid()) {
+      return releaseResult(completedFuture(null));
+    }
+    ReadSyncState query = new ReadSyncState(wallet, claims.key().toBytes());
+    return releaseResult(
+        request
+            .hideUnknownWallet(bank.context().ledger().callHomeShard(wallet, query))
+            .thenCombine(bank.denyLists().readUpdate(Optional.empty()), this::createStatus));
+  }
+
+  /** The result is null if the section reads no balance. */
+  public CompletableFuture<@Nullable SyncBalance> readBalance() {
+    if (claims.balanceRead() == BalanceRead.NONE) {
+      return completedFuture(null);
+    }
+    ReadConsistency consistency =
+        claims.balanceRead() == BalanceRead.STRONG
+            ? ReadConsistency.CONSISTENT
+            : ReadConsistency.AVAILABLE_SHORT_TIMEOUT;
+    return releaseResult(completedFuture(request))
+        .thenCompose(verified -> bank.wallets().readOwnBalance(verified, consistency))
+        .thenApply(
+            read ->
+                new SyncBalance(
+                    read.bankTimeMillis(),
+                    read.balance(),
+                    read.escrow(),
+                    read.requestSequence(),
+                    read.lowerBound()));
+  }
+
+  public @Nullable PayeeIdentity findIdentityUpdate(StatusRead read, SyncHoldings holdings) {
+    return holdings.versions().lacksIdentity(read.status().versions())
+        ? bank.enrolments().certifyPayee(wallet, read.state().profile(), read.state().device())
+        : null;
+  }
+
+  public CompletableFuture<@Nullable AllowancePage> readAllowanceUpdate(
+      StatusRead read, SyncHoldings holdings) {
+    if (!holdings.versions().lacksAllowances(read.status().versions())) {
+      return completedFuture(null);
+    }
+    return read.state().device() == null
+        ? bank.allowances().listAllowances(wallet, 0).thenApply(page -> page)
+        : completedFuture(new AllowancePage(List.of(), null));
+  }
+
+  /** An added device gets only its own entries. */
+  public CompletableFuture<@Nullable StatementPage> readStatementUpdate(
+      StatusRead read, SyncHoldings holdings) {
+    if (holdings.statementLimit() == 0
+        || !holdings.versions().lacksStatement(read.status().versions())) {
+      return completedFuture(null);
+    }
+    StatementQuery query =
+        StatementQuery.of(parseCursor(holdings.statementCursor()), holdings.statementLimit())
+            .withDevice(read.state().device() == null ? null : DeviceId.of(claims.key()));
+    return bank.statements()
+        .readUnnamedPage(wallet, query, read.state().shardCount())
+        .thenApply(page -> page);
+  }
+
+  private StatusRead createStatus(ReadSyncState.Result state, DenyListUpdate update) {
+    request.checkSigner(state.profile(), state.device(), state.timeMillis());
+    List<SyncStatus.Usage> usages =
+        state.allowances().stream()
+            .map(use -> new SyncStatus.Usage(use.firstSerial(), use.unspent(), use.decidedCount()))
+            .toList();
+    SortedMap<Long, Integer> signingKeyIds = new TreeMap<>();
+    int signingKeyId = bank.context().getKeys().getSigner().keyId();
+    usages.forEach(usage -> signingKeyIds.put(usage.firstSerial(), signingKeyId));
+    DenyList denyList = update.denyList();
+    WalletVersions versions =
+        new WalletVersions(
+            denyList == null ? WalletVersions.UNKNOWN : denyList.getChecksum(),
+            bank.enrolments().computeIdentityVersion(wallet, state.profile(), claims.key()),
+            WalletVersions.digestAllowances(signingKeyIds),
+            state.transferTotal());
+    return new StatusRead(new SyncStatus(state.timeMillis(), versions, usages), state, denyList);
+  }
+
+  private boolean isKnownInvalid() {
+    return signatureCheck.isCompletedExceptionally() || !signatureCheck.getNow(true);
+  }
+
+  /**
+   * Hides even the failure of {@code read} from a caller without a valid signature. It waits for
+   * the read in any case, so the request's share of the byte budget covers it.
+   */
+  private <T extends @Nullable Object> CompletableFuture<T> releaseResult(
+      CompletableFuture<T> read) {
+    return read.handle((result, error) -> signatureCheck)
+        .thenCompose(check -> check)
+        .thenCompose(
+            isValid -> {
+              if (!isValid) {
+                throw new ApiException(
+                    ErrorCode.UNAUTHENTICATED, "the section's signature does not match its claims");
+              }
+              return read;
+            });
+  }
+
+  private static @Nullable Cursor parseCursor(String text) {
+    try {
+      return text.isEmpty() ? null : Cursor.parse(text);
+    } catch (IllegalArgumentException e) {
+      throw new ApiException(ErrorCode.INVALID_REQUEST, "statement_cursor: " + e.getMessage());
+    }
+  }
+}
