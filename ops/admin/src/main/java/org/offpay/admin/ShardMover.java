@@ -50,7 +50,7 @@ public final class ShardMover {
   /** Spreads the replicas and leaders over all nodes and zones. */
   public void rebalanceShards() throws IOException {
     Topology topology = cancelBlockedMoves();
-    applyPlacement(topology, topology.nodes(), topology.shards().size(), Set.of());
+    balanceShards(topology, topology.nodes(), Set.of());
   }
 
   /**
@@ -62,7 +62,10 @@ public final class ShardMover {
     Limits.requireRange(
         "shard count", shardCount, topology.shards().size(), Limits.MAX_SHARD_COUNT);
     ShardHistory history = new ShardHistory(admin.getDirectory().requireOfflineDirectory());
-    applyPlacement(cancelBlockedMoves(), topology.nodes(), shardCount, Set.of());
+    Topology placed = cancelBlockedMoves();
+    applyPlacement(
+        placed,
+        ShardPlacement.addShards(placed.nodes(), placed.shards(), shardCount, getReplicaCount()));
 
     // Balance reads must include a new shard's outbox before it can hold a payer.
     for (int shardId = 0; shardId < shardCount; shardId++) {
@@ -135,7 +138,7 @@ public final class ShardMover {
               .formatted(ServerId.ofNode(node.id()), remainingNodes.size(), requiredCount));
     }
     Set<Integer> unreachableIds = findUnreachable(remainingNodes.stream().map(Node::id).toList());
-    applyPlacement(topology, remainingNodes, topology.shards().size(), unreachableIds);
+    balanceShards(topology, remainingNodes, unreachableIds);
     if (!unreachableIds.isEmpty()) {
       progressListener.accept(
           "nodes "
@@ -160,17 +163,20 @@ public final class ShardMover {
     return admin.fetchTopology();
   }
 
-  private void applyPlacement(
-      Topology current, List<Node> nodes, int shardCount, Set<Integer> unreachableIds)
+  private void balanceShards(Topology current, List<Node> nodes, Set<Integer> unreachableIds)
       throws IOException {
-    List<Shard> targets =
+    applyPlacement(
+        current,
         ShardPlacement.placeShards(
             nodes,
             current.shards(),
-            shardCount,
+            current.shards().size(),
             getReplicaCount(),
             ShardState.JOINING,
-            unreachableIds);
+            unreachableIds));
+  }
+
+  private void applyPlacement(Topology current, List<Shard> targets) throws IOException {
     for (Shard target : targets) {
       if (target.id() < current.shards().size()) {
         moveShard(current, target);

@@ -58,14 +58,34 @@ public final class ShardPlacement {
       ShardState newShardState,
       Set<Integer> unreachableIds) {
     ShardPlacement placement = new ShardPlacement(nodes, replicaCount, unreachableIds);
-    currentShards.forEach(placement::keepShard);
-    while (placement.replicaSets.size() < shardCount) {
-      placement.addShard();
+    placement.fillReplicaSets(currentShards, shardCount);
+    placement.optimize(0);
+    return placement.listShards(currentShards, newShardState);
+  }
+
+  /**
+   * Returns {@code currentShards}, and joining shards up to {@code shardCount}. Only the latter are
+   * balanced: they are empty, so a node that has taken them has not relieved another.
+   */
+  public static List<Shard> addShards(
+      List<Node> nodes, List<Shard> currentShards, int shardCount, int replicaCount) {
+    ShardPlacement placement = new ShardPlacement(nodes, replicaCount, Set.of());
+    placement.fillReplicaSets(currentShards, shardCount);
+    placement.optimize(currentShards.size());
+    return placement.listShards(currentShards, ShardState.JOINING);
+  }
+
+  private void fillReplicaSets(List<Shard> currentShards, int shardCount) {
+    currentShards.forEach(this::keepShard);
+    while (replicaSets.size() < shardCount) {
+      addShard();
     }
-    placement.replicaSets.forEach(placement::adjustReplicaCount);
-    placement.optimize();
+    replicaSets.forEach(this::adjustReplicaCount);
+  }
+
+  private List<Shard> listShards(List<Shard> currentShards, ShardState newShardState) {
     List<Shard> shards = new ArrayList<>();
-    for (List<Integer> replicas : placement.replicaSets) {
+    for (List<Integer> replicas : replicaSets) {
       int id = shards.size();
       ShardState state = id < currentShards.size() ? currentShards.get(id).state() : newShardState;
       shards.add(new Shard(id, replicas.stream().sorted().toList(), replicas.get(0), state));
@@ -111,11 +131,11 @@ public final class ShardPlacement {
   }
 
   /** Ends because each step lowers the zone collisions, or else the variance of a load. */
-  private void optimize() {
+  private void optimize(int firstMovableId) {
     boolean improved = true;
     while (improved) {
       improved = false;
-      for (List<Integer> replicas : replicaSets) {
+      for (List<Integer> replicas : replicaSets.subList(firstMovableId, replicaSets.size())) {
         improved |= tryMoveFollower(replicas) || tryMoveLeader(replicas);
       }
     }

@@ -15,6 +15,37 @@ import org.offpay.cluster.config.Topology.Shard;
 import org.offpay.cluster.config.Topology.ShardState;
 
 class ShardPlacementTest {
+  @Property(seed = "3", tries = 200)
+  void addShards_afterRebalance_movesNoShardAndSpansTheZones(
+      @ForAll @IntRange(min = 2, max = 6) int nodesPerZone,
+      @ForAll @IntRange(min = 1, max = 12) int shardCount,
+      @ForAll @IntRange(min = 1, max = 12) int addedCount) {
+    List<Node> nodes =
+        createNodes(IntStream.range(0, 3 * nodesPerZone).map(id -> id % 3).boxed().toList());
+    List<Shard> rebalanced =
+        placeShards(
+            nodes, placeShards(nodes.subList(0, 3), List.of(), shardCount, 3), shardCount, 3);
+
+    List<Shard> after = ShardPlacement.addShards(nodes, rebalanced, shardCount + addedCount, 3);
+
+    assertThat(after).hasSize(shardCount + addedCount).startsWith(rebalanced.toArray(Shard[]::new));
+    assertThat(after)
+        .allSatisfy(
+            shard ->
+                assertThat(shard.replicas()).map(id -> id % 3).containsExactlyInAnyOrder(0, 1, 2));
+  }
+
+  @Test
+  void addShards_threeNodesBecameSix_evensTheReplicasWithTheNewShardsAlone() {
+    List<Node> nodes = createNodes(List.of(0, 1, 2, 0, 1, 2));
+    List<Shard> rebalanced =
+        placeShards(nodes, placeShards(nodes.subList(0, 3), List.of(), 3, 3), 3, 3);
+
+    List<Shard> after = ShardPlacement.addShards(nodes, rebalanced, 6, 3);
+
+    assertThat(placeShards(nodes, after, 6, 3)).isEqualTo(after);
+  }
+
   @Test
   void placeShards_zonesListedInBlocks_formsDisjointCopysetsAcrossZones() {
     List<Shard> shards = placeShards(createNodes(List.of(0, 0, 1, 1, 2, 2)), List.of(), 6, 3);
