@@ -11,6 +11,7 @@ tests:
       - { series: 'offpay_shard_leader{shard="2"}', values: 1+0x10 }
       - { series: 'offpay_shard_outbox_age_seconds{shard="2"}', values: 1+0x10 }
       - { series: 'offpay_shard_caught_up{shard="2"}', values: 1+0x10 }
+      - { series: 'offpay_shard_zone_risk{shard="2"}', values: 0+0x10 }
       - { series: 'offpay_shard_avoided{shard="2",cause="disk"}', values: 0+0x10 }
       - { series: 'offpay_gateway_spool_age_seconds', values: 5+0x10 }
       - { series: 'offpay_shard_expiry_hold_seconds{shard="2"}', values: 1+0x10 }
@@ -39,6 +40,7 @@ tests:
       - { series: 'offpay_shard_leader{shard="2"}', values: 1+0x10 }
       - { series: 'offpay_shard_outbox_age_seconds{shard="2"}', values: 0+60x10 }
       - { series: 'offpay_shard_caught_up{shard="2"}', values: 0+0x10 }
+      - { series: 'offpay_shard_zone_risk{shard="2"}', values: 1+0x10 }
       - { series: 'offpay_shard_avoided{shard="1",instance="a",cause="disk"}', values: 1+0x10 }
       - { series: 'offpay_shard_avoided{shard="2",instance="a",cause="disk"}', values: 1+0x10 }
       - { series: 'offpay_gateway_spool_age_seconds', values: 0+60x10 }
@@ -73,6 +75,7 @@ tests:
         eval_time: 10m
         exp_samples:
           - { labels: '{alertname="OffpayServerDown"}', value: 1 }
+          - { labels: '{alertname="OffpayShardDependsOnZone"}', value: 1 }
           - { labels: '{alertname="OffpayShardHasNoLeader"}', value: 2 }
           - { labels: '{alertname="OffpayReplicaNotCurrent"}', value: 1 }
           - { labels: '{alertname="OffpayNodeAvoided"}', value: 1 }

@@ -24,6 +24,13 @@ groups:
         annotations:
           summary: "The replica of shard {{ $labels.shard }} on {{ $labels.instance }} has not caught up."
 
+      - alert: OffpayShardDependsOnZone
+        expr: max by (shard) (offpay_shard_zone_risk) == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The loss of one zone would stop shard {{ $labels.shard }}. 'offpay status' names the zone."
+
       - alert: OffpayNodeAvoided
         # The range bridges the returns of a node whose fault comes and goes.
         expr: max by (instance, cause) (avg_over_time(offpay_shard_avoided[2m])) > 0.25

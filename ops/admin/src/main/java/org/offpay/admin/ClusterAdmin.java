@@ -97,7 +97,11 @@ public final class ClusterAdmin implements AutoCloseable {
     Versioned<Topology> current = ledger.getTopologyWatcher().getCurrent();
     CompletableFuture<List<ServerStatus>> servers = probeServers(current.value());
     List<ShardStatus> shards = startWaitingShards();
-    return new ClusterStatus(current.version(), servers.join(), shards);
+    return new ClusterStatus(
+        current.version(),
+        servers.join(),
+        shards,
+        ClusterStatus.describeZoneRisks(current.value()));
   }
 
   /**
@@ -198,7 +202,7 @@ public final class ClusterAdmin implements AutoCloseable {
               topology,
               ServerId.ofGateway(gateway.id()),
               gateway.servesPublicApi() ? gateway.publicAddress() : gateway.bankAddress(),
-              null));
+              gateway.zone()));
     }
     return Futures.collectResults(probes);
   }

@@ -2,25 +2,60 @@ package org.offpay.admin;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.offpay.cluster.config.Address;
+import org.offpay.cluster.config.Topology;
+import org.offpay.cluster.config.Zones;
 
-/** What the servers of a cluster report about themselves, compared with its topology. */
+/**
+ * What the servers of a cluster report about themselves, compared with its topology.
+ *
+ * @param zoneRisks one line for each zone whose loss would stop shards
+ */
 public record ClusterStatus(
-    long topologyVersion, List<ServerStatus> servers, List<ShardStatus> shards) {
+    long topologyVersion,
+    List<ServerStatus> servers,
+    List<ShardStatus> shards,
+    List<String> zoneRisks) {
 
   /**
    * One node or gateway.
    *
-   * @param zone null for a gateway
+   * @param zone null for a gateway without one
    * @param problem null if the server is ready
    */
   public record ServerStatus(
       String name, Address address, @Nullable String zone, @Nullable String problem) {}
 
-  /** Returns what keeps the cluster from full redundancy; empty if it is healthy. */
+  static List<String> describeZoneRisks(Topology topology) {
+    Map<String, List<Integer>> shardIdsByZone = new TreeMap<>();
+    for (Topology.Shard shard : topology.shards()) {
+      Zones.findMajorityZone(topology, shard)
+          .ifPresent(
+              zone ->
+                  shardIdsByZone
+                      .computeIfAbsent(zone, unused -> new ArrayList<>())
+                      .add(shard.id()));
+    }
+    return shardIdsByZone.entrySet().stream()
+        .map(
+            zone ->
+                "the loss of zone %s would stop shards %s: run 'offpay topology rebalance' with nodes in three zones"
+                    .formatted(zone.getKey(), zone.getValue()))
+        .toList();
+  }
+
+  /** Returns the problems, and then the zone risks, which waiting does not end. */
+  public List<String> listProblemsAndRisks() {
+    return Stream.concat(listProblems().stream(), zoneRisks.stream()).toList();
+  }
+
+  /** Returns what keeps the placed replicas from full redundancy; empty if they are healthy. */
   public List<String> listProblems() {
     List<String> problems = new ArrayList<>();
     for (ServerStatus server : servers) {

@@ -15,6 +15,7 @@ import org.offpay.cluster.config.Address;
 import org.offpay.cluster.config.ClusterConfig;
 import org.offpay.cluster.config.FileNames;
 import org.offpay.cluster.config.Topology.Gateway;
+import org.offpay.cluster.config.Zones;
 import org.offpay.protocol.BankId;
 import org.offpay.protocol.keys.BankKeys;
 
@@ -59,7 +60,7 @@ public record GatewayClients(
     return new ApiClient(listPublicUris(), publicTls);
   }
 
-  /** Returns the origin of each gateway's listener for phones. */
+  /** Returns the origin of each gateway's listener for phones, in their order of failover. */
   public List<URI> listPublicUris() {
     return listUris(Gateway::servesPublicApi, Gateway::publicAddress);
   }
@@ -70,8 +71,7 @@ public record GatewayClients(
   }
 
   private List<URI> listUris(Predicate<Gateway> hasListener, Function<Gateway, Address> listener) {
-    return gateways.stream()
-        .filter(hasListener)
+    return Zones.interleaveGateways(gateways.stream().filter(hasListener).toList()).stream()
         .map(listener)
         .map(address -> URI.create("https://" + address))
         .toList();

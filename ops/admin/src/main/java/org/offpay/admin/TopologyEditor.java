@@ -20,6 +20,7 @@ import org.offpay.cluster.config.Topology;
 import org.offpay.cluster.config.Topology.Gateway;
 import org.offpay.cluster.config.Topology.Node;
 import org.offpay.cluster.monitoring.CertificateMetrics;
+import org.offpay.cluster.monitoring.MonitoringServer;
 import org.offpay.crypto.keyring.KeyFiles;
 import org.offpay.protocol.keys.Curve25519Key;
 
@@ -75,6 +76,9 @@ public final class TopologyEditor {
     if (!hasRoles && gateway.role() != null) {
       requireRoleSupport();
     }
+    if (gateway.zone() != null) {
+      requireZoneSupport();
+    }
     UnaryOperator<Topology> change =
         topology -> topology.withGateways(append(topology.gateways(), gateway));
     writeServer(server, change);
@@ -121,6 +125,33 @@ public final class TopologyEditor {
       new CertificateOperations(directory).changeRole(server.toIdentity(changed), changed);
     }
     admin.updateTopology(change);
+  }
+
+  /** Moves no replica: {@link ShardMover#rebalanceShards} does that. */
+  public void setZone(List<ServerId> servers, String zoneText) throws IOException {
+    String zone = ClusterLayout.parseZone(zoneText);
+    List<ServerId> members = ServerId.listServers(admin.fetchTopology());
+    for (ServerId server : servers) {
+      if (!members.contains(server)) {
+        throw new IllegalArgumentException("the topology has no " + server);
+      }
+    }
+    if (!servers.stream().allMatch(ServerId::isNode)) {
+      requireZoneSupport();
+    }
+    UnaryOperator<Node> changeNode =
+        node ->
+            servers.contains(ServerId.ofNode(node.id()))
+                ? new Node(node.id(), node.address(), zone, node.monitoringPort())
+                : node;
+    UnaryOperator<Gateway> changeGateway =
+        gateway ->
+            servers.contains(ServerId.ofGateway(gateway.id())) ? gateway.withZone(zone) : gateway;
+    admin.updateTopology(
+        topology ->
+            topology
+                .withNodes(topology.nodes().stream().map(changeNode).toList())
+                .withGateways(topology.gateways().stream().map(changeGateway).toList()));
   }
 
   /**
@@ -231,25 +262,26 @@ public final class TopologyEditor {
     }
   }
 
-  /** A server before release 0.6.0, which lacks the metric, cannot read a topology with roles. */
   private void requireRoleSupport() {
+    requireMetric(CertificateMetrics.SERIAL_METRIC, "gateway roles need release 0.6.0");
+  }
+
+  private void requireZoneSupport() {
+    if (admin.fetchTopology().gateways().stream().allMatch(gateway -> gateway.zone() == null)) {
+      requireMetric(MonitoringServer.TOPOLOGY_FORMAT_METRIC, "gateway zones need release 0.8.0");
+    }
+  }
+
+  /** A server that lacks {@code metric} could not read the changed topology. */
+  private void requireMetric(String metric, String requirement) {
     Topology topology = admin.fetchTopology();
-    ServerId.listServers(topology).stream()
-        .filter(
-            server ->
-                admin
-                        .getMonitoring()
-                        .readMetric(
-                            server.getMonitoringAddress(topology), CertificateMetrics.SERIAL_METRIC)
-                        .orElse(0.0)
-                    == 0)
-        .findFirst()
-        .ifPresent(
-            server -> {
-              throw new IllegalStateException(
-                  "gateway roles need release 0.6.0 or later on every server: upgrade and start, or remove, "
-                      + server);
-            });
+    for (ServerId server : ServerId.listServers(topology)) {
+      Address address = server.getMonitoringAddress(topology);
+      if (admin.getMonitoring().readMetric(address, metric).orElse(0.0) == 0) {
+        throw new IllegalStateException(
+            requirement + " or later on every server: upgrade and start, or remove, " + server);
+      }
+    }
   }
 
   /** A removed gateway can no longer deliver the packets that it answered with "pending". */

@@ -160,7 +160,7 @@ final class ClusterMonitor implements AutoCloseable {
         new Overview(
             timeMillis,
             clusterId,
-            status.listProblems(),
+            status.listProblemsAndRisks(),
             status,
             List.copyOf(samples),
             counters.sumVerdicts(),

@@ -16,6 +16,7 @@ import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.offpay.cluster.config.Topology;
+import org.offpay.cluster.config.Zones;
 import org.offpay.cluster.monitoring.DiskMetrics;
 import org.offpay.consensus.health.Slowness;
 import org.offpay.ledger.api.query.ShardState;
@@ -29,6 +30,7 @@ final class NodeMetrics {
   private final MeterRegistry registry;
   private final HostedReplicas replicas;
   private final Map<Integer, List<Meter>> metersByShard = new HashMap<>();
+  private volatile Set<Integer> shardIdsWithMajorityZone = Set.of();
 
   NodeMetrics(MeterRegistry registry, HostedReplicas replicas, Path dataDirectory) {
     this.registry = registry;
@@ -43,8 +45,14 @@ final class NodeMetrics {
     DiskMetrics.registerGauges(registry, dataDirectory);
   }
 
-  /** Reports exactly {@code shards} from now on. */
-  void updateShards(List<Topology.Shard> shards) {
+  /** Reports exactly the shards that {@code topology} places on {@code nodeId} from now on. */
+  void updateShards(Topology topology, int nodeId) {
+    List<Topology.Shard> shards = topology.getShardsOn(nodeId);
+    shardIdsWithMajorityZone =
+        shards.stream()
+            .filter(shard -> Zones.findMajorityZone(topology, shard).isPresent())
+            .map(Topology.Shard::id)
+            .collect(Collectors.toSet());
     Set<Integer> shardIds = shards.stream().map(Topology.Shard::id).collect(Collectors.toSet());
     shardIds.forEach(shard -> metersByShard.computeIfAbsent(shard, this::registerMeters));
     metersByShard.forEach(
@@ -79,6 +87,11 @@ final class NodeMetrics {
 
   private List<Meter> registerReplicaMeters(int shard) {
     return List.of(
+        addGauge(
+            shard,
+            "zone.risk",
+            "1 if the loss of one zone would stop the shard",
+            replica -> shardIdsWithMajorityZone.contains(shard) ? 1 : 0),
         addGauge(
             shard,
             "leader",

@@ -172,7 +172,7 @@ public final class NodeServer implements AutoCloseable {
     client.getDocuments().registerMetrics(registry);
     client.getShardClient().getStageTimers().registerMetrics(registry);
     NodeMetrics metrics = new NodeMetrics(registry, replicas, dataPath);
-    topology.addListener(current -> metrics.updateShards(current.getShardsOn(nodeId)));
+    topology.addListener(current -> metrics.updateShards(current, nodeId));
     addComponent(
         MonitoringServer.start(
             config.monitoringAddress(),

@@ -21,7 +21,8 @@ import org.offpay.ledger.api.Limits;
  * The servers of a new cluster, as an operator specifies them.
  *
  * @param nodeSpecs each {@code host[:port][@zone]}; the monitoring port follows the port
- * @param gatewaySpecs each {@code host[:port]}; the bank and monitoring ports follow the port
+ * @param gatewaySpecs each {@code host[:port][@zone]}; the bank and monitoring ports follow the
+ *     port
  * @param bankGatewaySpecs the gateways that serve the bank API; one that is also in {@code
  *     gatewaySpecs} has both roles. If it is empty, that is the last of {@code gatewaySpecs}, or if
  *     they are all on one host, each has both roles.
@@ -103,7 +104,8 @@ public record ClusterLayout(
       if (index < 0) {
         gateways.add(gateway.withRole(GatewayRole.BANK));
       } else {
-        gateways.set(index, listed.get(index));
+        Gateway both = listed.get(index);
+        gateways.set(index, both.zone() == null ? both.withZone(gateway.zone()) : both);
       }
     }
     return gateways;
@@ -111,20 +113,35 @@ public record ClusterLayout(
 
   /** Parses {@code host[:port][@zone]}. Without a zone, each host is its own. */
   public static Node parseNode(int id, String spec) {
-    String[] parts = spec.toLowerCase(Locale.ROOT).split("@", -1);
-    if (parts.length > 2 || parts[parts.length - 1].isBlank()) {
-      throw new IllegalArgumentException("node '" + spec + "' must be host[:port][@zone]");
-    }
+    String[] parts = splitZone("node", spec);
     Address address = parseAddress(parts[0], DEFAULT_NODE_PORT);
-    String zone = parts.length == 2 ? parts[1].strip() : address.host();
+    String zone = parts.length == 2 ? parseZone(parts[1]) : address.host();
     return new Node(id, address, zone, address.port() + 1);
   }
 
-  /** Parses {@code host[:port]}. */
+  /** Parses {@code host[:port][@zone]}. */
   public static Gateway parseGateway(int id, String spec) {
-    Address address = parseAddress(spec.toLowerCase(Locale.ROOT), DEFAULT_GATEWAY_PORT);
+    String[] parts = splitZone("gateway", spec);
+    Address address = parseAddress(parts[0], DEFAULT_GATEWAY_PORT);
     return new Gateway(
-        id, address, new Address(address.host(), address.port() + 1), address.port() + 2);
+            id, address, new Address(address.host(), address.port() + 1), address.port() + 2)
+        .withZone(parts.length == 2 ? parseZone(parts[1]) : null);
+  }
+
+  /** Returns the zone's name as the topology stores it. */
+  public static String parseZone(String text) {
+    if (text.isBlank() || text.contains("@")) {
+      throw new IllegalArgumentException("zone '" + text + "' must be a name without '@'");
+    }
+    return text.strip().toLowerCase(Locale.ROOT);
+  }
+
+  private static String[] splitZone(String serverKind, String spec) {
+    String[] parts = spec.toLowerCase(Locale.ROOT).split("@", -1);
+    if (parts.length > 2 || parts[parts.length - 1].isBlank()) {
+      throw new IllegalArgumentException(serverKind + " '" + spec + "' must be host[:port][@zone]");
+    }
+    return parts;
   }
 
   /** Throws if two listeners would bind the same port of one host. */

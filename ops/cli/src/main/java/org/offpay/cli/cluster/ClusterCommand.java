@@ -9,6 +9,7 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.offpay.admin.ClusterAdmin;
 import org.offpay.admin.ClusterDirectory;
+import org.offpay.admin.ClusterStatus;
 import org.offpay.admin.provision.ClusterProvisioner;
 import org.offpay.cluster.config.Topology;
 import org.offpay.localcluster.LocalClusterOptions;
@@ -62,7 +63,8 @@ public final class ClusterCommand {
       attachServers(directory).startAll(ClusterAdmin::startLocalShards);
     }
     try (ClusterAdmin admin = ClusterAdmin.connect(directory)) {
-      getOutput().println(StatusFormatter.formatStatus(admin.waitUntilHealthy(HEALTH_TIMEOUT)));
+      ClusterStatus status = admin.waitUntilHealthy(HEALTH_TIMEOUT);
+      getOutput().println(StatusFormatter.formatStatus(status, status.listProblemsAndRisks()));
     }
     getOutput().println("Configuration: " + directory.configFile());
   }

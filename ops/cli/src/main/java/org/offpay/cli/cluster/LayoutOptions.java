@@ -27,7 +27,7 @@ final class LayoutOptions {
 
   @Option(
       names = "--gateways",
-      paramLabel = "HOST[:PORT]",
+      paramLabel = "HOST[:PORT][@ZONE]",
       split = ",",
       arity = "1..*",
       hideParamSyntax = true,
@@ -40,7 +40,7 @@ final class LayoutOptions {
 
   @Option(
       names = "--bank-gateways",
-      paramLabel = "HOST[:PORT]",
+      paramLabel = "HOST[:PORT][@ZONE]",
       split = ",",
       arity = "1..*",
       hideParamSyntax = true,

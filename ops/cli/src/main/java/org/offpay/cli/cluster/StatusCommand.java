@@ -29,6 +29,12 @@ public final class StatusCommand implements Callable<Integer> {
       description = "Wait at most this long for the cluster to become healthy.")
   private int waitSeconds;
 
+  @Option(
+      names = "--ignore-zones",
+      description =
+          "Accept that the loss of one zone would stop shards, as it must with two zones.")
+  private boolean ignoresZones;
+
   @Mixin private OutputOption output;
 
   @Override
@@ -39,9 +45,10 @@ public final class StatusCommand implements Callable<Integer> {
               Duration.ofSeconds(waitSeconds),
               admin::readStatus,
               polled -> polled.listProblems().isEmpty());
-      List<String> problems = status.listProblems();
+      List<String> problems = ignoresZones ? status.listProblems() : status.listProblemsAndRisks();
       output.printResult(
-          new Report(problems.isEmpty(), problems, status), StatusFormatter.formatStatus(status));
+          new Report(problems.isEmpty(), problems, status),
+          StatusFormatter.formatStatus(status, problems));
       return problems.isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
     }
   }

@@ -19,8 +19,7 @@ final class StatusFormatter {
 
   private StatusFormatter() {}
 
-  static String formatStatus(ClusterStatus status) {
-    List<String> problems = status.listProblems();
+  static String formatStatus(ClusterStatus status, List<String> problems) {
     String summary =
         problems.isEmpty()
             ? "The cluster is healthy."

@@ -34,7 +34,7 @@ public final class TopologyCommand {
   @Command(name = "add-gateway", description = "Write the directory of a new gateway and admit it.")
   void addGateway(
       @Mixin ClusterOption cluster,
-      @Parameters(paramLabel = "HOST[:PORT]") String spec,
+      @Parameters(paramLabel = "HOST[:PORT][@ZONE]") String spec,
       @Option(
               names = "--role",
               paramLabel = "ROLE",
@@ -62,6 +62,27 @@ public final class TopologyCommand {
       printLine(
           "Then run 'offpay tls revoke-superseded': until then, the old certificates keep their rights.");
       printLine(admin.getDirectory().describeOfflineChange());
+    }
+  }
+
+  @Command(name = "set-zone", description = "Change the zone of nodes or gateways.")
+  void setZone(
+      @Mixin ClusterOption cluster,
+      @Parameters(index = "0", paramLabel = "ZONE") String zone,
+      @Parameters(
+              index = "1..*",
+              arity = "1..*",
+              paramLabel = "SERVER",
+              description = "node-N or gateway-N")
+          List<String> names)
+      throws IOException {
+    List<ServerId> servers = names.stream().map(ServerId::parse).toList();
+    try (ClusterAdmin admin = cluster.connectAdmin()) {
+      new TopologyEditor(admin).setZone(servers, zone);
+      printLine("Changed the zone of " + servers + ".");
+      if (servers.stream().anyMatch(ServerId::isNode)) {
+        printLine("Run 'offpay topology rebalance' once all zones are right.");
+      }
     }
   }
 

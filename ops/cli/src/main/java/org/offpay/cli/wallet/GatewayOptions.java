@@ -12,6 +12,7 @@ import org.offpay.admin.GatewayClients;
 import org.offpay.cli.common.ClusterOption;
 import org.offpay.cluster.config.FileNames;
 import org.offpay.cluster.config.Topology;
+import org.offpay.cluster.config.Zones;
 import org.offpay.protocol.BankId;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -47,8 +48,11 @@ final class GatewayOptions {
         directory.getOperatorDirectory().resolve(FileNames.TLS_AUTHORITIES);
     return new GatewaySettings(
         GatewaySettings.VERSION,
-        directory.readTopology().gateways().stream()
-            .filter(Topology.Gateway::servesPublicApi)
+        Zones.interleaveGateways(
+                directory.readTopology().gateways().stream()
+                    .filter(Topology.Gateway::servesPublicApi)
+                    .toList())
+            .stream()
             .map(gateway -> URI.create("https://" + gateway.publicAddress()))
             .toList(),
         Files.readString(authoritiesFile == null ? clusterAuthoritiesFile : authoritiesFile));

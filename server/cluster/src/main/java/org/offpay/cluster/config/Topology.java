@@ -30,6 +30,9 @@ public record Topology(
   /** Name of the cluster document that holds the current topology. */
   public static final String DOCUMENT_NAME = "topology";
 
+  /** The value of {@code offpay_topology_format} on servers that read the zones of gateways. */
+  public static final int FORMAT = 2;
+
   /** A ledger node, with the address that it advertises and its failure zone. */
   public record Node(int id, Address address, String zone, int monitoringPort) {
     public Node {
@@ -47,13 +50,15 @@ public record Topology(
    * its role.
    *
    * @param role null for both, which is the only form that releases before 0.6.0 read
+   * @param zone null for a zone named after its host, the only form that releases before 0.8.0 read
    */
   public record Gateway(
       int id,
       Address publicAddress,
       Address bankAddress,
       int monitoringPort,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable GatewayRole role) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable GatewayRole role,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String zone) {
     public Gateway {
       role = role == GatewayRole.BOTH ? null : role;
       check(id >= 0, "id must not be negative, got %d", id);
@@ -61,7 +66,7 @@ public record Topology(
     }
 
     public Gateway(int id, Address publicAddress, Address bankAddress, int monitoringPort) {
-      this(id, publicAddress, bankAddress, monitoringPort, null);
+      this(id, publicAddress, bankAddress, monitoringPort, null, null);
     }
 
     public Address getMonitoringAddress() {
@@ -82,7 +87,15 @@ public record Topology(
     }
 
     public Gateway withRole(GatewayRole newRole) {
-      return new Gateway(id, publicAddress, bankAddress, monitoringPort, newRole);
+      return new Gateway(id, publicAddress, bankAddress, monitoringPort, newRole, zone);
+    }
+
+    public Gateway withZone(@Nullable String newZone) {
+      return new Gateway(id, publicAddress, bankAddress, monitoringPort, role, newZone);
+    }
+
+    public String resolveZone() {
+      return zone == null ? publicAddress.host() : zone;
     }
   }
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.micrometer.core.instrument.Clock;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
@@ -22,6 +23,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.offpay.cluster.config.Address;
+import org.offpay.cluster.config.Topology;
 
 /**
  * Serves {@code /health}, {@code /ready} and Prometheus {@code /metrics} over plain HTTP, to
@@ -31,6 +33,8 @@ public final class MonitoringServer implements AutoCloseable {
   /**
    * A request holds a thread until it is complete, or for the timeout in {@code common.options}.
    */
+  public static final String TOPOLOGY_FORMAT_METRIC = "offpay_topology_format";
+
   private static final int MAX_THREAD_COUNT = 64;
 
   private record Response(int status, String body) {}
@@ -87,6 +91,9 @@ public final class MonitoringServer implements AutoCloseable {
     new ProcessorMetrics().bindTo(registry);
     new UptimeMetrics().bindTo(registry);
     new ResidentMemoryMetrics().bindTo(registry);
+    Gauge.builder(TOPOLOGY_FORMAT_METRIC, () -> Topology.FORMAT)
+        .description("The latest format of the topology that this server reads")
+        .register(registry);
     return registry;
   }
 
