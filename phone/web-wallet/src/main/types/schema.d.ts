@@ -45,6 +45,8 @@ export interface Settings {
     /** The largest unsettled total to accept from one payer. */
     payerLimit?: number;
     currentRequestId?: string;
+    /** The requests that a new code has replaced, until they are marked `isAbandoned`. */
+    abandonedIds?: string[];
     statementCursor?: string;
     /** Absent if release 0.6.0 or earlier, which skipped other phones' sales, stored the cursor. */
     isCursorComplete?: boolean;
@@ -97,6 +99,8 @@ export interface RequestRecord {
   isCancelled?: boolean;
   /** The seller started another sale while it was open. An unscanned payment of it is refunded. */
   isAbandoned?: boolean;
+  /** The seller kept its payment without a scan. */
+  isClosed?: boolean;
 }
 
 export interface PacketRecord {

@@ -34,7 +34,7 @@ export async function renderHome(app) {
   const actions = html`
     ${request ? renderButton(`Continue the ${formatAmount(context.bank.currency, request.amount)} sale`, () => app.openRoute({ screen: "request", request }), "secondary") : nothing}
     <div class="columns main-actions">
-      ${renderButton("Sell", () => app.openRoute({ screen: "price" }))}
+      ${renderButton("Sell", () => app.openRoute({ screen: "price", abandonedId: request?.requestId }))}
       ${renderButton("Scan", () => app.openRoute({ screen: "scan" }))}
     </div>
     <nav>

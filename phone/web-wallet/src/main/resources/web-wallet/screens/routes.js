@@ -19,7 +19,8 @@ import { renderTakings } from "./takings.js";
  */
 
 /**
- * @typedef {{ screen: "price" | "load" | "unload" | "account" | "payerLimit" | "carry" }
+ * @typedef {{ screen: "load" | "unload" | "account" | "payerLimit" | "carry" }
+ *   | { screen: "price", abandonedId?: string }
  *   | { screen: "enrolment", code?: string }
  *   | { screen: "request" | "confirmation", request: PaymentRequest }
  *   | { screen: "scan", sale?: PaymentRequest, totals?: import("./scan.js").ImportTotals }
@@ -41,7 +42,7 @@ export async function renderRoute(app, route) {
     case "enrolment":
       return renderEnrolment(app, route.code);
     case "price":
-      return renderPrice(app);
+      return renderPrice(app, route.abandonedId);
     case "request":
       return renderRequest(app, route.request);
     case "scan":

@@ -6,17 +6,19 @@ import { formatMessage } from "../protocol/peer-text.js";
 import { renderAmountForm } from "../ui/amount-form.js";
 import { renderQrCode } from "../ui/qr-code.js";
 import { formatTime } from "../ui/text.js";
-import { renderButton, renderOutcome } from "../ui/widgets.js";
+import { renderButton, renderNotice, renderOutcome } from "../ui/widgets.js";
 import { formatAmount, sumAmounts } from "../wallet/money.js";
 import { isClaimable, isUnscanned } from "../wallet/payment-record.js";
 import { listRefunds, mayRefund } from "../wallet/refunds.js";
+import { findOpenRequest, findRequestPayment } from "../wallet/requests.js";
 import {
-  cancelRequest,
-  closeRequest,
-  findOpenRequest,
-  findRequestPayment,
-  requestPayment,
-} from "../wallet/requests.js";
+  cancelSale,
+  closeSale,
+  findUnscannedSale,
+  getCurrentResult,
+  listUnscannedPayments,
+  startSale,
+} from "../wallet/sales.js";
 import { renderPayment } from "./payment.js";
 import { describePayment, OUTCOME_TEXTS, STATUS_TEXTS } from "./wording.js";
 
@@ -28,25 +30,33 @@ import { describePayment, OUTCOME_TEXTS, STATUS_TEXTS } from "./wording.js";
 /** After this time a result is no longer green, so nobody takes it for the next customer's. */
 const RESULT_LIFETIME_MILLIS = 2 * 60_000;
 
-/** A payment that arrived longer before its first scan belongs to a sale that is over. */
-const MAX_SCAN_DELAY_MILLIS = 5 * 60_000;
-
-/** @param {App} app */
-export async function renderPrice(app) {
+/**
+ * @param {App} app
+ * @param {string} [abandonedId] the request that was open when the seller tapped Sell
+ */
+export async function renderPrice(app, abandonedId) {
   const { currency } = await app.store.requireSetting("bank");
-  const openSale = (await findOpenRequest(app.store))?.request;
-  const form = await renderAmountForm(app, "Show code", async (amount) => ({
-    screen: "request",
-    request: await requestPayment(app.store, amount, { abandonsOpenRequest: true }),
-  }));
-  const hint =
-    openSale &&
-    html`<p class="hint">
-      A new code ends the ${formatAmount(currency, openSale.amount)} sale. A payment of it that you
-      have not scanned goes back.
+  const form = await renderAmountForm(app, "Show code", async (amount) => {
+    const request = await startSale(app.store, amount, abandonedId);
+    if (abandonedId) app.sync.requestSync();
+    return { screen: "request", request };
+  });
+  const sale = (await findUnscannedSale(app.store, abandonedId))?.request;
+  const amount = formatAmount(currency, sale?.amount ?? 0);
+  const [arrived] = sale ? await listUnscannedPayments(app.store, sale.requestId) : [];
+  let hint;
+  if (sale && abandonedId) {
+    hint = html`<p class="hint">
+      A new code ends the ${amount} sale. A payment of it that you have not scanned goes back.
     </p>`;
-  const content = html`${hint} ${form}`;
-  return { title: "Sell", content };
+  } else if (sale && arrived) {
+    hint = renderNotice(
+      "warning",
+      `You keep ${amount} that you have not scanned. Tap to scan it or give it back.`,
+      () => app.openRoute({ screen: "request", request: sale }),
+    );
+  }
+  return { title: "Sell", content: html`${hint} ${form}` };
 }
 
 /**
@@ -63,20 +73,31 @@ export async function renderRequest(app, request) {
   if (record && (!isUnscanned(record) || record.state !== "settled" || record.refundedAmount > 0)) {
     return renderPayment(app, record.paymentId);
   }
+  const cancelAndOpen = (/** @type {Route | null} */ route) =>
+    app.runAction(async () => {
+      await cancelSale(app.store, request.requestId);
+      app.sync.requestSync();
+      return route;
+    });
+  const links = [
+    renderButton("Change price", () => cancelAndOpen({ screen: "price" }), "link"),
+    renderButton("Cancel sale", () => cancelAndOpen(null), "link"),
+  ];
   if (record) {
     const text =
       "Someone has paid this code. Scan the customer's phone to be sure that it was them.";
-    const closeSale = () =>
+    const keepPayment = () =>
       app.runAction(async () => {
-        await closeRequest(app.store, request.requestId);
+        await closeSale(app.store, request.requestId);
         return { screen: "price" };
       });
-    const actions = html`${scanButton} ${renderButton("Next sale", closeSale, "secondary")}`;
-    return {
-      title: "Sell",
-      content: renderOutcome("pending", "Money arrived", amount, text),
-      actions,
-    };
+    const content = html`${renderOutcome("pending", "Money arrived", amount, text)}
+      <section class="centered compact">
+        <p class="hint">To give it back:</p>
+        <div class="columns">${links}</div>
+      </section>`;
+    const actions = html`${scanButton} ${renderButton("Next sale", keepPayment, "secondary")}`;
+    return { title: "Sell", content, actions };
   }
   if (!(await findOpenRequest(app.store, request.requestId))) {
     const content = renderOutcome(
@@ -87,17 +108,10 @@ export async function renderRequest(app, request) {
     );
     return { title: "Sell", content, actions: renderNextSale(app) };
   }
-  const cancelAndOpen = (/** @type {Route | null} */ route) =>
-    app.runAction(() => cancelRequest(app.store, request.requestId).then(() => route));
   const content = html`<section class="centered">
     <p class="amount">${amount}</p>
     <p>Let the customer scan this.</p>
-    ${renderQrCode([formatMessage(PAYMENT_REQUEST, request)], {
-      links: [
-        renderButton("Change price", () => cancelAndOpen({ screen: "price" }), "link"),
-        renderButton("Cancel sale", () => cancelAndOpen(null), "link"),
-      ],
-    })}
+    ${renderQrCode([formatMessage(PAYMENT_REQUEST, request)], { links })}
   </section>`;
   return { title: "Sell", content, actions: scanButton };
 }
@@ -107,13 +121,13 @@ export async function renderRequest(app, request) {
  * @param {Acceptance} acceptance
  */
 export async function renderResult(app, acceptance) {
-  const openSale = (await findOpenRequest(app.store, acceptance.saleId))?.request;
+  const openSale = (await findUnscannedSale(app.store, acceptance.saleId))?.request;
   const hint =
     acceptance.result === "declined"
       ? "Let the customer scan this."
       : "Confirmation, if the customer wants it";
   const { paymentId } = acceptance;
-  const result = await getCurrentResult(app, acceptance);
+  const result = await getCurrentResult(app.store, acceptance);
   // A seller who has typed the price again would otherwise charge this customer twice.
   const links =
     result === "other_request" || result === "amount_mismatch"
@@ -136,7 +150,8 @@ export async function renderResult(app, acceptance) {
   const openRequest = () => app.openRoute({ screen: "request", request: openSale });
   const replaceSale = () =>
     app.runAction(async () => {
-      await cancelRequest(app.store, openSale.requestId);
+      await cancelSale(app.store, openSale.requestId);
+      app.sync.requestSync();
       return { screen: "payment", paymentId };
     });
   const actions =
@@ -149,24 +164,6 @@ export async function renderResult(app, acceptance) {
   return { title: "Sell", content, actions };
 }
 
-/**
- * Returns the result to show. The route holds that of the scan, and a verdict may have come since.
- * @param {App} app
- * @param {Acceptance} acceptance
- * @returns {Promise<Acceptance["result"]>}
- */
-async function getCurrentResult(app, { result, paymentId, scannedAtMillis, countedAtMillis }) {
-  const record = await app.store.database.get("payments", paymentId);
-  if (!record || result === "declined") return result;
-  if (record.verdict && record.state !== "settled") return "refused_by_bank";
-  // The bank has since paid a claim, or a restore has withdrawn the verdict.
-  if (result === "refused_by_bank") return "repeated_reply";
-  if (countedAtMillis === undefined) return result;
-  const isCurrentSale =
-    result === "paid" && scannedAtMillis - countedAtMillis <= MAX_SCAN_DELAY_MILLIS;
-  return isCurrentSale ? result : "repeated_reply";
-}
-
 /** @param {App} app */
 function renderNextSale(app) {
   return renderButton("Next sale", () => app.openRoute({ screen: "price" }));
@@ -177,7 +174,7 @@ function renderNextSale(app) {
  * second time, must not make the seller hand over goods.
  * @param {App} app
  * @param {Acceptance} acceptance
- * @param {PaymentRequest} [openSale] the current sale, if it is still unpaid
+ * @param {PaymentRequest} [openSale] the current sale, if she has scanned no payment of it
  */
 async function renderStatus(
   app,
@@ -189,7 +186,10 @@ async function renderStatus(
   const statusText = STATUS_TEXTS[acknowledgement.status];
   if (!record) return renderOutcome("failure", "Not paid", "", statusText);
   const amount = formatAmount(bank.currency, record.payment.amount);
-  const dueText = openSale ? ` ${formatAmount(bank.currency, openSale.amount)} is still due.` : "";
+  const isDue = openSale && (await findOpenRequest(app.store, openSale.requestId));
+  const dueText = openSale
+    ? ` ${formatAmount(bank.currency, openSale.amount)} ${isDue ? "is still due" : "has arrived for the current code"}.`
+    : "";
   const refundedAmount = sumAmounts(await listRefunds(app.store, paymentId), (refund) =>
     refund.state === "refused" ? 0 : refund.amount,
   );

@@ -7,6 +7,7 @@ import { stopSpendingLostAllowances } from "./epoch-rollback.js";
 import { GatewayError } from "./gateway.js";
 import { finishLoad, isLoadUnfinished } from "./loads.js";
 import { isLostRefund, queueDueRefunds, sendQueuedRefunds } from "./refunds.js";
+import { endAbandonedSales } from "./sales.js";
 import { commitSpendings } from "./spending.js";
 import { SyncSession } from "./sync-session.js";
 import { refreshTicketBooks } from "./ticket-books.js";
@@ -84,6 +85,7 @@ async function synchronizeAccount(store, session) {
     }
     throw error;
   }
+  await endAbandonedSales(store);
   await queueDueRefunds(store);
   // A refund changes the balance.
   if (await sendQueuedRefunds(store)) await session.exchangeMessages();

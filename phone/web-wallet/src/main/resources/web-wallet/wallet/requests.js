@@ -20,9 +20,9 @@ const REQUEST_RETENTION_MILLIS = 60 * DAY_MILLIS;
 /**
  * @param {Store} store
  * @param {number} amount
- * @param {{ abandonsOpenRequest?: boolean }} options
+ * @param {string} [abandonedId] a request that the new one replaces
  */
-export function requestPayment(store, amount, { abandonsOpenRequest = false } = {}) {
+export function requestPayment(store, amount, abandonedId) {
   return store.runExclusive(async () => {
     const { account, bank, publicKey, signer, nowMillis } = await store.readContext();
     const maxAmount = Math.min(bank.maxPaymentAmount, bank.maxCeiling);
@@ -47,14 +47,13 @@ export function requestPayment(store, amount, { abandonsOpenRequest = false } = 
       signingKey,
     });
     const storedAtMillis = await computeSaleTime(store, nowMillis);
-    const abandoned = abandonsOpenRequest && (await findOpenRequest(store));
+    const abandonedIds = abandonedId && [...(account.abandonedIds ?? []), abandonedId];
     await store.commitChanges(
-      { account: { ...account, currentRequestId: requestId } },
+      {
+        account: { ...account, currentRequestId: requestId, ...(abandonedIds && { abandonedIds }) },
+      },
       (transaction) => [
         transaction.objectStore("requests").add({ request, privateReplyKey, storedAtMillis }),
-        ...(abandoned
-          ? [transaction.objectStore("requests").put({ ...abandoned, isAbandoned: true })]
-          : []),
       ],
     );
     return request;
@@ -76,18 +75,6 @@ export function cancelRequest(store, requestId) {
     await store.commitChanges({}, (transaction) => [
       transaction.objectStore("requests").put({ ...record, isCancelled: true }),
     ]);
-  });
-}
-
-/**
- * Ends a paid sale without a scan. Afterwards its reply is no longer for the current request.
- * @param {Store} store
- * @param {string} requestId
- */
-export function closeRequest(store, requestId) {
-  return store.runExclusive(async () => {
-    const { currentRequestId, ...account } = await store.requireSetting("account");
-    if (currentRequestId === requestId) await store.commitChanges({ account });
   });
 }
 

@@ -5,6 +5,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.offpay.systemtests.support.TestBrowser;
+import org.offpay.systemtests.support.TestCluster;
 
 /** The result of a scan when a sale was skipped, abandoned or rejected. */
 class WebWalletResultsTest {
@@ -51,6 +52,35 @@ class WebWalletResultsTest {
     seller.tapButtons("Same purchase", "Done");
     seller.assertShows("Today €0.80", "Refunded");
     seller.assertLacks("Continue the");
+  }
+
+  @Test
+  void sell_onlineAfterLeavingAPaidSale_chargesOnce() throws IOException {
+    WalletTab customer = phones.enrolPayer("Online customer");
+    WalletTab seller = phones.enrolWallet("Online seller", 0);
+    String reply = payUnscanned(customer, seller, "3");
+    seller.tapButtons("Back", "Sell");
+    seller.assertShows("You keep €3.00 that you have not scanned");
+    seller.saveScreenshot("price-after-unscanned");
+    seller.tapButtons("3", "Show code", "Scan their payment");
+    seller.pasteCode(reply);
+    seller.assertShows("Different sale €3.00");
+    seller.tapButtons("Same purchase", "Done");
+
+    // The mistyped price arrives while she types the right one.
+    String request = seller.createRequest("8");
+    seller.tapButtons("Sell");
+    customer.payRequest(request, "€8.00");
+    customer.assertShows("Today €11.00 Pending €0.00");
+    seller.synchronize();
+    seller.page().waitForCondition(() -> seller.queryDatabase("database.count('payments')").equals(2));
+    seller.assertShows("A payment of it that you have not scanned goes back");
+    seller.tapButtons("1", "Show code", "Cancel sale");
+    seller.assertShows("Today €3.00", "Refunded");
+
+    payUnscanned(customer, seller, "5");
+    seller.tapButtons("Cancel sale");
+    TestCluster.waitUntilAsserted(() -> phones.assertLedger("Online seller", 3_00, 0));
   }
 
   @Test
