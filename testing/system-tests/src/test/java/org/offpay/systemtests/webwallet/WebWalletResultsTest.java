@@ -73,7 +73,9 @@ class WebWalletResultsTest {
     customer.payRequest(request, "€8.00");
     customer.assertShows("Today €11.00 Pending €0.00");
     seller.synchronize();
-    seller.page().waitForCondition(() -> seller.queryDatabase("database.count('payments')").equals(2));
+    seller
+        .page()
+        .waitForCondition(() -> seller.queryDatabase("database.count('payments')").equals(2));
     seller.assertShows("A payment of it that you have not scanned goes back");
     seller.tapButtons("1", "Show code", "Cancel sale");
     seller.assertShows("Today €3.00", "Refunded");
