@@ -1,7 +1,7 @@
 # The baseline
 
-The tag `baseline` is commit `58fc71d80914`, the first that settled the default workload end to end. Later versions are
-timed against it.
+The tag `baseline` is commit `58fc71d80914`, the first that settled the default workload end to end. Versions up to 0.7.0 were
+timed against it; later ones are timed against [0.7.0](national-baseline.md).
 
 One run each on a dedicated 32-core machine, with 3 nodes, 2 gateways, 6 million wallets and the load generator on the same
 machine. Every run passed every check. The crypto roofline was 114 to 118 us.
