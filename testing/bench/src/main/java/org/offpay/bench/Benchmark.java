@@ -41,9 +41,7 @@ public final class Benchmark {
    */
   public RunResult run(TargetCluster target, Task concurrentTask)
       throws IOException, InterruptedException {
-    if (!plan.workload().faults().isEmpty()) {
-      target.requireLocalCluster();
-    }
+
     try (ClusterFixture fixture = new ClusterFixture(target, generator, progress)) {
       long[] deposits = plan.computeDeposits(1);
       GeneratorWallets wallets = fixture.createWallets(plan.workload(), deposits, null);

@@ -37,7 +37,7 @@ import org.offpay.protocol.Verdict;
 public class SimulatedRun {
   public static final long START_MICROS = 100_000_000;
   public static final long END_MICROS = START_MICROS + 200_000_000;
-  protected static final Signature VALID_SIGNATURE = new Signature(new byte[Signature.LENGTH]);
+  public static final Signature VALID_SIGNATURE = new Signature(new byte[Signature.LENGTH]);
 
   public final History history;
   protected final Plan plan;

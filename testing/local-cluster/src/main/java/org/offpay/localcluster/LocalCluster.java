@@ -42,7 +42,7 @@ public final class LocalCluster implements Closeable {
   private static final Path SYNC_DELAY_FILE = Path.of("fsync-delay");
 
   private final Deque<Closeable> resources;
-  private final boolean hasSlowDiskSupport;
+  private final LocalClusterOptions options;
   private final ClusterDirectory directory;
   private final LocalServers servers;
   private final Optional<ClusterNetwork> network;
@@ -52,6 +52,7 @@ public final class LocalCluster implements Closeable {
       LocalClusterOptions options, Provisioning provisioning, Deque<Closeable> resources)
       throws IOException {
     this.resources = resources;
+    this.options = options;
     Path path = Files.createTempDirectory("offpay-");
     directory = ClusterDirectory.of(path);
     List<String> cleanUp = List.of("cluster", "down", "--delete", "--directory", path.toString());
@@ -67,8 +68,7 @@ public final class LocalCluster implements Closeable {
     network.ifPresent(resources::push);
     servers = new LocalServers(directory, options.capacity(), options.warmedUp());
     resources.push(servers::deleteCluster);
-    hasSlowDiskSupport = options.slowDisks();
-    if (hasSlowDiskSupport) {
+    if (options.slowDisks()) {
       servers.addJavaOption(SlowDiskAgent.createJavaOption(SYNC_DELAY_FILE));
     }
     servers.startAll();
@@ -101,6 +101,11 @@ public final class LocalCluster implements Closeable {
   /** Returns the operator's connection, which no partition affects. */
   public ClusterAdmin getAdmin() {
     return admin;
+  }
+
+  /** Returns the index of the zone of {@code server}. */
+  public int getSite(ServerId server) {
+    return options.getSite(server);
   }
 
   public LocalServers getServers() {
@@ -149,7 +154,7 @@ public final class LocalCluster implements Closeable {
 
   /** Adds {@code delay} to each later fsync of the server, also after a restart. */
   public void setSyncDelay(ServerId server, Duration delay) throws IOException {
-    if (!hasSlowDiskSupport) {
+    if (!options.slowDisks()) {
       throw new IllegalStateException("a sync delay needs LocalClusterOptions.withSlowDiskSupport");
     }
     SlowDiskAgent.setSyncDelay(

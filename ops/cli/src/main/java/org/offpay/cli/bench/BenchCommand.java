@@ -55,6 +55,15 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(names = "--gateways", paramLabel = "N", description = "Gateways to start (default: 2).")
   private int gatewayCount = 2;
 
+  @Option(names = "--shards", paramLabel = "N", description = "Shards (default: as 'init').")
+  private @Nullable Integer shardCount;
+
+  @Option(
+      names = "--sites",
+      paramLabel = "N",
+      description = "Zones to spread the servers over (default: 1).")
+  private int siteCount = 1;
+
   @Option(names = "--cpus", paramLabel = "LIST", description = "Pin the servers, as in 0-11.")
   private @Nullable String cpuList;
 
@@ -126,7 +135,7 @@ public final class BenchCommand implements Callable<Integer> {
   private Report saveResult(RunResult result, Workload workload, GeneratorId generator)
       throws IOException {
     Report report = result.report().withWorkload(workload);
-    if (generator.count() > 1) {
+    if (partition != null) {
       result.createPartialResult(generator, report).writeBeside(resultFiles.getReportFile());
       report = report.withDetail("generator", generator);
       progress.reportStep("payees and snapshots remain unchecked until 'offpay bench merge'");
@@ -144,9 +153,18 @@ public final class BenchCommand implements Callable<Integer> {
   private Report runOnCluster(Workload workload, ClusterRun run)
       throws IOException, InterruptedException {
     if (clusterPath != null) {
-      return run.runOn(TargetCluster.attach(ClusterOption.resolveConfigFile(clusterPath)));
+      TargetCluster target =
+          TargetCluster.attach(
+              ClusterOption.resolveConfigFile(clusterPath),
+              resultFiles.getFaultsFile().orElse(null));
+      target.checkWorkload(workload);
+      return run.runOn(target);
     }
-    LocalClusterOptions options = new LocalClusterOptions(nodeCount, gatewayCount).withWarmUp();
+    LocalClusterOptions options =
+        new LocalClusterOptions(nodeCount, gatewayCount).withSiteCount(siteCount).withWarmUp();
+    if (shardCount != null) {
+      options = options.withShardCount(shardCount);
+    }
     progress.reportStep("starting " + nodeCount + " nodes and " + gatewayCount + " gateways");
     try (TargetCluster target =
         TargetCluster.start(cpuList == null ? options : options.withCpus(cpuList), workload)) {
@@ -174,17 +192,26 @@ public final class BenchCommand implements Callable<Integer> {
 
   private void checkOptions() {
     if (clusterPath != null) {
-      refuseOptions("--cluster", "--nodes", "--gateways", "--cpus");
+      refuseOptions("--cluster", "--nodes", "--gateways", "--shards", "--sites", "--cpus");
+    } else if (resultFiles.getFaultsFile().isPresent()) {
+      throw createUsageError("--faults needs --cluster; otherwise list the faults in the workload");
     }
     if (tier == Tier.SETTLEMENT) {
       refuseOptions(
-          "--tier settlement", "--history", "--partition", "--run-id", "--search", "--generations");
+          "--tier settlement",
+          "--history",
+          "--partition",
+          "--run-id",
+          "--search",
+          "--generations",
+          "--faults");
     }
     if (isSearch) {
-      refuseOptions("--search", "--history", "--partition", "--run-id", "--generations");
+      refuseOptions(
+          "--search", "--faults", "--history", "--partition", "--run-id", "--generations");
     }
     if (generationCount != null) {
-      refuseOptions("--generations", "--history", "--partition", "--run-id");
+      refuseOptions("--generations", "--faults", "--history", "--partition", "--run-id");
       if (generationCount < 1) {
         throw createUsageError("--generations must be at least 1, but is " + generationCount);
       }

@@ -5,7 +5,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
+import org.offpay.bench.cluster.ExternalFaults;
 import org.offpay.bench.group.ResultMerger;
+import org.offpay.bench.report.Report.FaultFigures;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -36,10 +38,14 @@ final class MergeCommand implements Callable<Integer> {
     }
     resultFiles.prepareOutputs(
         Stream.concat(inputReports.stream(), inputHistories.stream()).toList());
+    List<FaultFigures> faults =
+        resultFiles.getFaultsFile().isPresent()
+            ? ExternalFaults.readFile(resultFiles.getFaultsFile().get())
+            : List.of();
     ResultMerger merger = ResultMerger.readParts(inputReports);
     if (resultFiles.getHistoryFile().isPresent()) {
       merger.mergeHistories(inputHistories, resultFiles.getHistoryFile().get());
     }
-    return resultFiles.writeReport(merger.mergeReports());
+    return resultFiles.writeReport(merger.mergeReports(faults));
   }
 }

@@ -14,7 +14,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
-/** The output options of {@code bench} and {@code bench merge}. */
+/** The file options of {@code bench} and {@code bench merge}. */
 final class ResultFiles {
   @Spec(Spec.Target.MIXEE)
   private CommandSpec spec;
@@ -28,6 +28,17 @@ final class ResultFiles {
       paramLabel = "FILE",
       description = "What the clients sent and got back, as JSON Lines.")
   private @Nullable Path historyFile;
+
+  @Option(
+      names = "--faults",
+      paramLabel = "FILE",
+      description =
+          "The faults that were injected from outside, with Unix times. Read after the load.")
+  private @Nullable Path faultsFile;
+
+  Optional<Path> getFaultsFile() {
+    return Optional.ofNullable(faultsFile);
+  }
 
   Path getReportFile() {
     if (reportFile == null) {
@@ -45,6 +56,7 @@ final class ResultFiles {
    */
   void prepareOutputs(List<Path> inputFiles) throws IOException {
     List<Path> usedFiles = new ArrayList<>(inputFiles);
+    getFaultsFile().ifPresent(usedFiles::add);
     prepareOutput(getReportFile(), usedFiles);
     if (historyFile != null) {
       usedFiles.add(getReportFile());

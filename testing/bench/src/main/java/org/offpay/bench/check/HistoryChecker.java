@@ -1,8 +1,11 @@
 package org.offpay.bench.check;
 
+import static org.offpay.bench.check.RunConditions.DEADLINE_TOLERANCE_MICROS;
+
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.offpay.bench.history.BalanceRead;
 import org.offpay.bench.history.History;
 import org.offpay.bench.history.SnapshotRead;
@@ -51,8 +54,41 @@ public final class HistoryChecker {
 
   /** Checks that {@code reads} reflect the delivered payments whose every copy hung up. */
   public void checkUnansweredPayments(List<BalanceRead> reads, ViolationCollector violations) {
+    checkReads(reads, model::mustSettleUnanswered, violations);
+  }
+
+  /**
+   * Like {@link #checkUnansweredPayments} once the payments have been uploaded again. Their
+   * receipts then tell which were missing from {@code reads}, which started at {@code readMicros}.
+   */
+  public void reportMissingPayments(
+      List<BalanceRead> reads, long readMicros, ViolationCollector violations) {
+    IntPredicate isMissing =
+        payment -> model.findSettlementMicros(payment) > readMicros - DEADLINE_TOLERANCE_MICROS;
+    checkReads(
+        reads,
+        payment -> model.mustSettleUnanswered(payment) && !isMissing.test(payment),
+        violations);
+    DelayCollector delays = new DelayCollector(model);
+    IntStream.range(0, history.plan().payments().size())
+        .filter(model::mustSettleUnanswered)
+        .filter(isMissing)
+        .forEach(
+            payment ->
+                delays.addDelay(
+                    Check.FINAL_LEDGER,
+                    payment,
+                    "was not in the ledger before it was uploaded again",
+                    readMicros));
+    delays.listDelays().stream()
+        .filter(delay -> delay.findExemption(model.conditions).isEmpty())
+        .forEach(violations::addDelay);
+  }
+
+  private void checkReads(
+      List<BalanceRead> reads, IntPredicate isUnansweredSettled, ViolationCollector violations) {
     ReadCheck readCheck = createReadCheck(reads);
-    model.forEachMovement(0, readCheck);
+    model.forEachMovement(isUnansweredSettled, readCheck);
     readCheck.reportViolations(Check.FINAL_LEDGER, history.walletIds(), violations);
   }
 

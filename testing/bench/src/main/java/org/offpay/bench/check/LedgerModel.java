@@ -4,11 +4,13 @@ import static org.offpay.bench.check.RunConditions.DEADLINE_TOLERANCE_MICROS;
 import static org.offpay.bench.history.HistoryClock.NEVER;
 
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.offpay.bench.history.AllowanceLog;
 import org.offpay.bench.history.History;
 import org.offpay.bench.plan.AllowanceTable;
 import org.offpay.bench.plan.PaymentTable;
 import org.offpay.bench.workload.PaymentKind;
+import org.offpay.protocol.Verdict;
 
 /** The ledger as recomputed from deposits, allowances and receipts. */
 public final class LedgerModel {
@@ -51,14 +53,13 @@ public final class LedgerModel {
 
   /** Passes every movement of money that happened, or may have happened, to {@code consumer}. */
   public void forEachMovement(Consumer<Movement> consumer) {
-    forEachMovement(NEVER, consumer);
+    forEachMovement(payment -> false, consumer);
   }
 
   /**
-   * Like {@link #forEachMovement(Consumer)}, where valid payments that were delivered, but whose
-   * verdict nobody read, must have settled by {@code unansweredDeadlineMicros}.
+   * Like {@link #forEachMovement(Consumer)}, where the selected unanswered payments have settled.
    */
-  void forEachMovement(long unansweredDeadlineMicros, Consumer<Movement> consumer) {
+  void forEachMovement(IntPredicate isUnansweredSettled, Consumer<Movement> consumer) {
     long[] deposits = history.deposits();
     for (int wallet = 0; wallet < deposits.length; wallet++) {
       consumer.accept(Movement.ofDeposit(wallet, deposits[wallet]));
@@ -70,11 +71,25 @@ public final class LedgerModel {
       if (isDebited(payment)) {
         addPaymentMovements(payment, results.getFirstVerdictMicros(payment), consumer);
       } else if (results.isUnanswered(payment) && payments.getKind(payment).isIntact()) {
-        boolean mustSettle =
-            payments.getKind(payment) == PaymentKind.VALID && isDeliveredBeforeDeadline(payment);
-        addPaymentMovements(payment, mustSettle ? unansweredDeadlineMicros : NEVER, consumer);
+        addPaymentMovements(payment, isUnansweredSettled.test(payment) ? 0 : NEVER, consumer);
       }
     }
+  }
+
+  /** Returns whether a payment whose verdict nobody read must settle nevertheless. */
+  boolean mustSettleUnanswered(int payment) {
+    return results.isUnanswered(payment)
+        && payments.getKind(payment) == PaymentKind.VALID
+        && isDeliveredBeforeDeadline(payment);
+  }
+
+  /** Returns the time in a payment's receipt, also one newer than this model, or NEVER. */
+  public long findSettlementMicros(int payment) {
+    byte[] encoded = history.verdicts().findFirstVerdict(payment);
+    Verdict verdict = encoded == null ? null : Verdict.decode(encoded);
+    return verdict != null && verdict.isReceipt()
+        ? conditions.toHistoryMicros(verdict.decidedAtMillis())
+        : NEVER;
   }
 
   /** Returns whether an intact payment has a receipt. */

@@ -85,7 +85,7 @@ public record RunConditions(
         }
         boolean isLost =
             switch (fault.action()) {
-              case KILL -> fault.startMicros() <= spooledMicros;
+              case KILL, POWER_LOSS -> fault.startMicros() <= spooledMicros;
               case WIPE, ROLLBACK -> fault.startMicros() <= decidedMicros;
               default -> false;
             };

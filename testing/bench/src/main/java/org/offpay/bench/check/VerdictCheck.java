@@ -19,6 +19,7 @@ final class VerdictCheck {
   private final PaymentTable payments;
   private final Predicate<Verdict> signatureVerifier;
   private final ViolationCollector violations;
+  private final DelayCollector delays;
 
   VerdictCheck(
       LedgerModel model, Predicate<Verdict> signatureVerifier, ViolationCollector violations) {
@@ -27,10 +28,12 @@ final class VerdictCheck {
     this.payments = model.history.plan().payments();
     this.signatureVerifier = signatureVerifier;
     this.violations = violations;
+    delays = new DelayCollector(model);
   }
 
   void checkVerdicts() {
     IntStream.range(0, payments.size()).parallel().forEach(this::checkFirstVerdict);
+    delays.listDelays().forEach(violations::addDelay);
     for (UploadLog log : model.history.uploadLogs()) {
       log.forEachUpload((request, upload) -> checkAnswered(log, request, upload));
       log.getDivergentVerdicts()
@@ -53,7 +56,12 @@ final class VerdictCheck {
     checkAuthenticity(payment, verdict);
     if (!isOutcomePermitted(payment, verdict.outcome())) {
       boolean isValid = payments.getKind(payment) == PaymentKind.VALID;
-      report(isValid ? Check.SETTLEMENT : Check.REJECTION, payment, "got " + verdict.outcome());
+      Check check = isValid ? Check.SETTLEMENT : Check.REJECTION;
+      if (verdict.outcome() == Outcome.EXPIRED && canExpireIfLost(payment)) {
+        delays.addExpiry(check, payment, "got EXPIRED");
+      } else {
+        report(check, payment, "got " + verdict.outcome());
+      }
     } else if (verdict.isReceipt()) {
       checkSettlementTime(payment, model.conditions.toHistoryMicros(verdict.decidedAtMillis()));
     }
@@ -68,12 +76,20 @@ final class VerdictCheck {
     boolean isReceiptLate = verdictMicros > computeSettlementDeadline(payment, deliveryMicros);
     if (isReceiptLate) {
       double seconds = HistoryClock.toSeconds(verdictMicros - deliveryMicros);
-      report(Check.RECEIPT_ARRIVAL, payment, "got its receipt " + seconds + " s after delivery");
+      delays.addDelay(
+          Check.RECEIPT_ARRIVAL,
+          payment,
+          "got its receipt " + seconds + " s after delivery",
+          verdictMicros);
     }
     if (decisionMicros > results.getDecisionDeadlineMicros(payment)) {
       double seconds =
           HistoryClock.toSeconds(decisionMicros - results.getFirstRetentionMicros(payment));
-      report(Check.SETTLEMENT, payment, "was decided " + seconds + " s after delivery");
+      delays.addDelay(
+          Check.SETTLEMENT,
+          payment,
+          "was decided " + seconds + " s after delivery",
+          decisionMicros);
     } else if (!isReceiptLate) {
       if (verdictMicros - deliveryMicros > SETTLEMENT_TIMEOUT_MICROS) {
         violations.countExemption(Exemption.OUTAGE);
@@ -163,6 +179,13 @@ final class VerdictCheck {
       violations.countExemption(Exemption.GATEWAY_LOSS);
     }
     return true;
+  }
+
+  /** Returns whether a payment could expire if every gateway that accepted it had lost it. */
+  private boolean canExpireIfLost(int payment) {
+    return payments.getKind(payment).isIntact()
+        && isPastDeadline(payment, results.getFirstPendingMicros(payment))
+        && isPastDeadline(payment, results.getFirstVerdictMicros(payment));
   }
 
   private boolean canRetire(int payment, long verdictMicros) {

@@ -11,11 +11,15 @@ import java.util.Map;
 public final class ViolationCollector {
   private static final int MAX_MESSAGES_PER_CHECK = 20;
 
+  /** Bounds a generator's file. A further delay counts as a violation that nothing excuses. */
+  private static final int MAX_DELAY_COUNT = 2_000_000;
+
+  private final List<Delay> delays = new ArrayList<>();
   private final List<String> messages = new ArrayList<>();
   private final Map<Check, Long> counts = new EnumMap<>(Check.class);
   private final Map<Exemption, Long> exemptionCounts = new EnumMap<>(Exemption.class);
 
-  synchronized void countExemption(Exemption exemption) {
+  public synchronized void countExemption(Exemption exemption) {
     exemptionCounts.merge(exemption, 1L, Long::sum);
   }
 
@@ -35,11 +39,32 @@ public final class ViolationCollector {
     }
   }
 
+  /** Adds a violation that a fault which is not yet known may excuse. */
+  public synchronized void addDelay(Delay delay) {
+    if (delays.size() < MAX_DELAY_COUNT) {
+      delays.add(delay);
+    } else {
+      add(delay.check(), delay.message());
+    }
+  }
+
   public synchronized boolean isEmpty() {
-    return messages.isEmpty();
+    return messages.isEmpty() && delays.isEmpty();
+  }
+
+  public synchronized List<Delay> listDelays() {
+    return List.copyOf(delays);
   }
 
   public synchronized List<String> listMessages() {
+    ViolationCollector all = new ViolationCollector();
+    all.messages.addAll(messages);
+    all.counts.putAll(counts);
+    delays.forEach(delay -> all.add(delay.check(), delay.message()));
+    return all.listMessagesWithoutDelays();
+  }
+
+  public synchronized List<String> listMessagesWithoutDelays() {
     List<String> allMessages = new ArrayList<>(messages);
     counts.forEach(
         (check, count) -> {

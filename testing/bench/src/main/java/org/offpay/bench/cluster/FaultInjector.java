@@ -4,15 +4,19 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.DoubleAccumulator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.offpay.admin.ServerId;
 import org.offpay.bench.BackgroundTasks;
 import org.offpay.bench.Progress;
 import org.offpay.bench.check.RunConditions.Downtime;
-import org.offpay.bench.check.RunConditions.GatewayFault;
+import org.offpay.bench.check.ServerLayout;
+import org.offpay.bench.check.ServerLayout.ServerFault;
 import org.offpay.bench.history.HistoryClock;
 import org.offpay.bench.history.HistoryWriter;
 import org.offpay.bench.http.GatewayActivity;
@@ -22,6 +26,7 @@ import org.offpay.bench.workload.Fault;
 import org.offpay.cluster.config.Topology;
 import org.offpay.ledgerclient.shard.NodeStatus;
 import org.offpay.localcluster.LocalCluster;
+import org.offpay.localcluster.LocalClusterOptions;
 
 /** Applies a workload's faults to a local cluster, undoes them, and times the recovery. */
 public final class FaultInjector {
@@ -38,9 +43,9 @@ public final class FaultInjector {
   private final Topology topology;
   private final GatewayActivity activity;
   private final List<FaultFigures> finishedFaults = new CopyOnWriteArrayList<>();
-  private final List<GatewayFault> gatewayFaults = new CopyOnWriteArrayList<>();
+  private final List<ServerFault> serverFaults = new CopyOnWriteArrayList<>();
   private final Progress progress;
-  private final FaultedServers faulted;
+  private final FaultedServers faulted = new FaultedServers();
 
   public FaultInjector(
       TargetCluster target, Topology topology, GatewayActivity activity, Progress progress) {
@@ -48,11 +53,10 @@ public final class FaultInjector {
     this.topology = topology;
     this.activity = activity;
     this.progress = progress;
-    faulted = new FaultedServers(topology);
   }
 
-  /** Refuses faults that need more servers at once than the cluster has. */
-  public static void checkServerCounts(List<Fault> faults, int nodeCount, int gatewayCount) {
+  /** Refuses faults that need more servers or sites at once than the cluster has. */
+  public static void checkTargetCounts(List<Fault> faults, LocalClusterOptions options) {
     for (Fault fault : faults) {
       int requiredCount =
           faults.stream()
@@ -60,13 +64,20 @@ public final class FaultInjector {
               .filter(other -> other.isActiveAt(fault.atSeconds()))
               .mapToInt(Fault::count)
               .sum();
-      boolean isNode = fault.target() == Fault.Target.NODE;
-      int serverCount = isNode ? nodeCount : gatewayCount;
-      if (requiredCount > serverCount) {
+      int availableCount =
+          switch (fault.target()) {
+            case NODE -> options.nodeCount();
+            case GATEWAY -> options.gatewayCount();
+            case SITE -> options.siteCount();
+          };
+      if (requiredCount > availableCount) {
         throw new IllegalArgumentException(
-            "faults need %d %s at at_s %s, but the cluster has %d"
+            "faults need %d %ss at at_s %s, but the cluster has %d"
                 .formatted(
-                    requiredCount, isNode ? "nodes" : "gateways", fault.atSeconds(), serverCount));
+                    requiredCount,
+                    fault.target().name().toLowerCase(Locale.ROOT),
+                    fault.atSeconds(),
+                    availableCount));
       }
     }
   }
@@ -74,9 +85,10 @@ public final class FaultInjector {
   /** Copies the disk of every server that one of {@code faults} may roll back. */
   public static void saveDiskCopies(LocalCluster cluster, List<Fault> faults) throws IOException {
     for (ServerId server : cluster.getDirectory().listServers()) {
-      Fault.Target target = server.isNode() ? Fault.Target.NODE : Fault.Target.GATEWAY;
+      Fault.Target otherKind = server.isNode() ? Fault.Target.GATEWAY : Fault.Target.NODE;
       if (faults.stream()
-          .anyMatch(fault -> fault.action() == Fault.Action.ROLLBACK && fault.target() == target)) {
+          .anyMatch(
+              fault -> fault.action() == Fault.Action.ROLLBACK && fault.target() != otherKind)) {
         cluster.saveDiskCopy(server);
         cluster.waitUntilCaughtUp(server);
       }
@@ -94,9 +106,13 @@ public final class FaultInjector {
     long endMicros = loadStartMicros + HistoryClock.toMicros(fault.getEndSeconds());
     HistoryClock.sleepUntil(loadStartMicros + HistoryClock.toMicros(fault.atSeconds()));
     activity.expectOutageUntil(endMicros);
-    List<ServerId> candidates =
-        fault.target() == Fault.Target.NODE ? rankNodes(preferredShard) : rankGateways();
-    List<ServerId> servers = faulted.acquireServers(candidates, fault);
+    List<List<ServerId>> candidates =
+        switch (fault.target()) {
+          case NODE -> rankNodes(preferredShard).stream().map(List::of).toList();
+          case GATEWAY -> rankGateways().stream().map(List::of).toList();
+          case SITE -> rankSites();
+        };
+    List<ServerId> servers = faulted.acquireServers(candidates, fault.count());
     progress.reportStep("fault " + fault.action() + " on " + servers);
     List<FaultPeriod> periods = new CopyOnWriteArrayList<>();
     DoubleAccumulator recoverySeconds = new DoubleAccumulator(Math::max, 0);
@@ -108,15 +124,13 @@ public final class FaultInjector {
               periods.add(period);
               target.requireLocalCluster().waitUntilCaughtUp(server);
               faulted.markRecovered(server);
-              if (!server.isNode() && !fault.action().isSlowdown()) {
-                gatewayFaults.add(
-                    new GatewayFault(
-                        topology.gateways().indexOf(topology.getGateway(server.index())),
-                        fault.action(),
-                        period.startUs() - fileOffsetMicros,
-                        period.endUs() - fileOffsetMicros,
-                        HistoryClock.getMicros()));
-              }
+              serverFaults.add(
+                  new ServerFault(
+                      server,
+                      fault.action(),
+                      period.startUs() - fileOffsetMicros,
+                      period.endUs() - fileOffsetMicros,
+                      HistoryClock.getMicros()));
               recoverySeconds.accumulate(
                   HistoryClock.toSeconds(
                       HistoryClock.getMicros() + fileOffsetMicros - period.endUs()));
@@ -137,7 +151,7 @@ public final class FaultInjector {
   }
 
   public List<Downtime> listDowntimes() {
-    return Stream.<Downtime>concat(faulted.listOutages().stream(), gatewayFaults.stream()).toList();
+    return ServerLayout.of(topology).listDowntimes(serverFaults);
   }
 
   private FaultPeriod applyAndUndo(Fault fault, ServerId server, long fileOffsetMicros)
@@ -161,6 +175,18 @@ public final class FaultInjector {
       case PAUSE -> {
         cluster.pauseServer(server);
         return () -> cluster.resumeServer(server);
+      }
+      case POWER_LOSS -> {
+        // A killed process would refuse connections at once. A stopped one is silent.
+        cluster.pauseServer(server);
+        return () -> {
+          if (server.isNode()) {
+            cluster.powerOffNode(server);
+          } else {
+            cluster.killServer(server);
+          }
+          cluster.startServer(server);
+        };
       }
       case PARTITION -> {
         return cluster.getNetwork().isolateServer(server)::heal;
@@ -196,6 +222,15 @@ public final class FaultInjector {
             .flatMap(shard -> statuses.stream().filter(status -> status.leadsShard(shard)))
             .map(NodeStatus::nodeId);
     return Stream.concat(leaderIds, nodeIds.stream()).distinct().map(ServerId::ofNode).toList();
+  }
+
+  /** Returns the servers of each site, starting with that of shard 0's leader. */
+  private List<List<ServerId>> rankSites() {
+    LocalCluster cluster = target.requireLocalCluster();
+    Map<Integer, List<ServerId>> serversBySite =
+        cluster.getDirectory().listServers().stream()
+            .collect(Collectors.groupingBy(cluster::getSite));
+    return rankNodes(0).stream().map(cluster::getSite).distinct().map(serversBySite::get).toList();
   }
 
   /** Returns the gateways, the busiest first. */

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.offpay.admin.ClusterDirectory;
@@ -19,41 +20,66 @@ import org.offpay.localcluster.LocalClusterOptions;
  * The cluster that a benchmark runs on. Closing it deletes a cluster that {@link #start} created.
  *
  * @param localCluster its processes, if this JVM controls them
+ * @param faultsFile lists the faults that are injected from outside; it is read after the load
  */
 public record TargetCluster(
-    ClusterDirectory directory, @Nullable LocalCluster localCluster, boolean isOwned)
+    ClusterDirectory directory,
+    @Nullable LocalCluster localCluster,
+    boolean isOwned,
+    @Nullable Path faultsFile)
     implements Closeable {
 
-  /** Starts a local cluster that supports the faults of {@code workload}. */
+  /** Starts a local cluster that supports the faults and the delays of {@code workload}. */
   public static TargetCluster start(LocalClusterOptions options, Workload workload)
       throws IOException {
-    FaultInjector.checkServerCounts(workload.faults(), options.nodeCount(), options.gatewayCount());
-    if (Stream.of(Fault.Action.PARTITION, Fault.Action.ISOLATE, Fault.Action.DELAY)
-        .anyMatch(workload::hasFault)) {
+    FaultInjector.checkTargetCounts(workload.faults(), options);
+    Duration siteDelay = Duration.ofNanos(Math.round(workload.siteRoundTripMillis() * 1e6 / 2));
+    if (!siteDelay.isZero() && options.siteCount() == 1) {
+      throw new IllegalArgumentException(
+          "site_round_trip_ms is %s, which needs --sites of at least 2"
+              .formatted(workload.siteRoundTripMillis()));
+    }
+    if (!siteDelay.isZero()
+        || Stream.of(Fault.Action.PARTITION, Fault.Action.ISOLATE, Fault.Action.DELAY)
+            .anyMatch(workload::hasFault)) {
       options = options.withPartitionSupport();
     }
     if (workload.hasFault(Fault.Action.SLOW_DISK)) {
       options = options.withSlowDiskSupport();
     }
     LocalCluster cluster = LocalCluster.start(options);
-    return new TargetCluster(cluster.getDirectory(), cluster, true);
+    if (!siteDelay.isZero()) {
+      cluster
+          .getNetwork()
+          .delayTraffic(
+              link -> cluster.getSite(link.sender()) != cluster.getSite(link.receiver()),
+              siteDelay);
+    }
+    return new TargetCluster(cluster.getDirectory(), cluster, true, null);
   }
 
   /** Uses a local cluster that the caller owns. */
   public static TargetCluster attach(LocalCluster cluster) {
-    return new TargetCluster(cluster.getDirectory(), cluster, false);
+    return new TargetCluster(cluster.getDirectory(), cluster, false, null);
   }
 
   /** Uses the running cluster that a {@code cluster.json} describes. */
-  public static TargetCluster attach(Path configFile) {
-    return new TargetCluster(new ClusterDirectory(configFile), null, false);
+  public static TargetCluster attach(Path configFile, @Nullable Path faultsFile) {
+    return new TargetCluster(new ClusterDirectory(configFile), null, false, faultsFile);
+  }
+
+  /** Refuses a workload that needs control over servers that this JVM did not start. */
+  public void checkWorkload(Workload workload) {
+    if (!workload.faults().isEmpty() || workload.siteRoundTripMillis() > 0) {
+      requireLocalCluster();
+    }
   }
 
   /** Returns the processes that faults act on, or refuses the workload. */
   public LocalCluster requireLocalCluster() {
     if (localCluster == null) {
       throw new IllegalArgumentException(
-          "faults need a cluster that the benchmark starts itself; omit --cluster");
+          "faults and site_round_trip_ms need a cluster that the benchmark starts itself; omit --cluster, or inject faults from outside and list them in --faults");
     }
     return localCluster;
   }

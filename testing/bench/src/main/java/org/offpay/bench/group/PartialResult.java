@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.HdrHistogram.Histogram;
+import org.offpay.bench.check.Delay;
+import org.offpay.bench.check.ServerLayout;
 import org.offpay.bench.history.SnapshotRead;
 import org.offpay.bench.report.Report;
 import org.offpay.bench.report.TrafficStatistics;
@@ -37,8 +39,13 @@ public record PartialResult(
     TrafficStatistics statistics,
     long exclusiveDepositTotal,
     List<SnapshotRead> snapshots,
-    PayeeHistory payees) {
-  private static final int FORMAT_VERSION = 1;
+    PayeeHistory payees,
+    Findings findings) {
+  /** The report's violations, divided by whether a fault can excuse them. Times are Unix times. */
+  public record Findings(
+      List<String> violations, List<Delay> delays, ServerLayout layout, long loadStartMicros) {}
+
+  private static final int FORMAT_VERSION = 2;
   private static final ObjectMapper MAPPER =
       CBORMapper.builder()
           .visibility(PropertyAccessor.GETTER, Visibility.NONE)

@@ -13,19 +13,25 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.offpay.bench.check.Check;
+import org.offpay.bench.check.Delay;
+import org.offpay.bench.check.Exemption;
 import org.offpay.bench.check.FinalLedgerCheck;
 import org.offpay.bench.check.HistoryChecker;
 import org.offpay.bench.check.Movement;
 import org.offpay.bench.check.ReadCheck;
+import org.offpay.bench.check.RunConditions;
 import org.offpay.bench.check.ViolationCollector;
+import org.offpay.bench.cluster.ExternalFaults;
 import org.offpay.bench.history.BalanceRead;
 import org.offpay.bench.report.Report;
+import org.offpay.bench.report.Report.FaultFigures;
 import org.offpay.bench.report.TrafficStatistics;
 import org.offpay.protocol.WalletId;
 
@@ -60,7 +66,8 @@ public final class ResultMerger {
     return new ResultMerger(parts);
   }
 
-  public Report mergeReports() {
+  /** {@code externalFaults} have Unix times, and excuse delays as a workload's faults do. */
+  public Report mergeReports(List<FaultFigures> externalFaults) {
     Report report = first.report();
     TrafficStatistics statistics = new TrafficStatistics(report.workload().getDurationSeconds());
     List<String> violations = new ArrayList<>();
@@ -68,7 +75,7 @@ public final class ResultMerger {
     double generatorCpuSeconds = 0;
     for (PartialResult part : parts) {
       statistics.add(part.statistics());
-      violations.addAll(part.report().violations());
+      violations.addAll(part.findings().violations());
       part.report()
           .listExemptedCounts()
           .forEach((name, count) -> exemptedCounts.merge(name, count, Long::sum));
@@ -78,21 +85,50 @@ public final class ResultMerger {
     if (violations.isEmpty()) {
       violations.addAll(checkSharedState().listMessages());
     }
+    ViolationCollector delays = checkDelays(externalFaults);
+    violations.addAll(delays.listMessages());
+    delays
+        .listExemptionCounts()
+        .forEach((name, count) -> exemptedCounts.merge(name, count, Long::sum));
+    List<FaultFigures> faults =
+        externalFaults.isEmpty()
+            ? report.faults()
+            : ExternalFaults.shiftToHistoryFile(externalFaults, first.findings().loadStartMicros());
+    Map<String, Object> details = new TreeMap<>();
+    details.put("generator_count", parts.size());
+    details.put("clock_margin_us", clockMarginMicros);
+    details.put(Report.EXEMPTED_COUNTS, exemptedCounts);
+    if (!faults.isEmpty()) {
+      details.put("shard_replicas", first.findings().layout().shardReplicas());
+    }
     return new Report(
         report.workload(),
         violations,
         report.setupSeconds(),
         report.cryptoRooflineMicros(),
-        report.faults(),
+        faults,
         report.resources().withGeneratorCpuSeconds(generatorCpuSeconds),
         statistics.computeFigures(),
-        Map.of(
-            "generator_count",
-            parts.size(),
-            "clock_margin_us",
-            clockMarginMicros,
-            Report.EXEMPTED_COUNTS,
-            exemptedCounts));
+        details);
+  }
+
+  private ViolationCollector checkDelays(List<FaultFigures> externalFaults) {
+    RunConditions conditions =
+        new RunConditions(
+            0, 0, ExternalFaults.listDowntimes(externalFaults, first.findings().layout()));
+    ViolationCollector violations = new ViolationCollector();
+    for (PartialResult part : parts) {
+      for (Delay delay : part.findings().delays()) {
+        Optional<Exemption> exemption = delay.findExemption(conditions);
+        if (exemption.isEmpty()) {
+          violations.add(delay.check(), delay.message());
+        } else if (delay.check() != Check.FINAL_LEDGER) {
+          // A payment that was missing from the ledger was also decided late, and counts once.
+          violations.countExemption(exemption.get());
+        }
+      }
+    }
+    return violations;
   }
 
   /** Concatenates the generators' history files, whose times already share one origin. */

@@ -4,6 +4,7 @@ import static org.offpay.bench.check.RunConditions.SETTLEMENT_TIMEOUT_MICROS;
 import static org.offpay.bench.history.HistoryClock.MICROS_PER_SECOND;
 
 import java.util.BitSet;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.offpay.bench.check.Check;
 import org.offpay.bench.check.HistoryChecker;
@@ -69,14 +70,21 @@ final class LedgerAudit {
             .toArray();
     if (payments.length > 0) {
       context.reportStep("checking payments whose verdict no client read: " + payments.length);
-      checkSettlement(payments);
+      OptionalLong failedReadMicros = waitForSettlement(payments);
       UploadOperation.uploadOnce(fixture.getConnection().getPublicClient(), history, payments);
+      failedReadMicros.ifPresent(
+          micros ->
+              createChecker()
+                  .reportMissingPayments(history.hangupReads(), micros, context.violations()));
       model = new LedgerModel(history, conditions);
     }
   }
 
-  /** Reads the wallets of {@code payments} until they reflect them, for at most the timeout. */
-  private void checkSettlement(int[] payments) throws InterruptedException {
+  /**
+   * Reads the wallets of {@code payments} until they reflect them. After the timeout, returns when
+   * the last reads started.
+   */
+  private OptionalLong waitForSettlement(int[] payments) throws InterruptedException {
     BitSet wallets = new BitSet();
     for (int payment : payments) {
       if (plan.payments().getKind(payment).isIntact()) {
@@ -88,13 +96,13 @@ final class LedgerAudit {
     while (true) {
       long roundMicros = HistoryClock.getMicros();
       boolean isLastRound = roundMicros > deadlineMicros;
-      ViolationCollector violations = isLastRound ? context.violations() : new ViolationCollector();
+      ViolationCollector violations = new ViolationCollector();
       ReadLog reads = ReadLog.createForAllWallets(plan.activeWalletCount());
       context.wallets().readBalances(wallets.stream().toArray(), reads);
       createChecker().checkUnansweredPayments(reads.listReads(), violations);
       if (isLastRound || violations.isEmpty()) {
         history.hangupReads().addAll(reads.listReads());
-        return;
+        return violations.isEmpty() ? OptionalLong.empty() : OptionalLong.of(roundMicros);
       }
       HistoryClock.sleepUntil(roundMicros + MICROS_PER_SECOND);
     }

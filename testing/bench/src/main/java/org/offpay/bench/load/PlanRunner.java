@@ -4,16 +4,21 @@ import static org.offpay.bench.history.HistoryClock.MICROS_PER_MILLI;
 import static org.offpay.bench.history.HistoryClock.MICROS_PER_SECOND;
 
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.offpay.bench.BackgroundTasks.Task;
 import org.offpay.bench.BenchmarkException;
+import org.offpay.bench.check.Check;
 import org.offpay.bench.check.LedgerModel;
 import org.offpay.bench.check.RunConditions;
+import org.offpay.bench.check.ServerLayout;
 import org.offpay.bench.check.ViolationCollector;
 import org.offpay.bench.cluster.BankConnection;
+import org.offpay.bench.cluster.ExternalFaults;
 import org.offpay.bench.cluster.FaultInjector;
 import org.offpay.bench.cluster.MeasurementWindow;
 import org.offpay.bench.group.GeneratorGroup.SharedInstant;
@@ -25,6 +30,7 @@ import org.offpay.bench.http.ConnectionProfile;
 import org.offpay.bench.http.GatewayClient;
 import org.offpay.bench.plan.UploadSchedule;
 import org.offpay.bench.report.Report;
+import org.offpay.bench.report.Report.FaultFigures;
 import org.offpay.bench.report.TrafficStatistics;
 import org.offpay.bench.setup.ClusterFixture;
 import org.offpay.bench.setup.GeneratorWallets;
@@ -32,7 +38,6 @@ import org.offpay.bench.setup.PolicyOverride;
 import org.offpay.bench.setup.RunPreparation;
 import org.offpay.bench.workload.Fault;
 import org.offpay.bench.workload.Workload;
-import org.offpay.cluster.config.Topology;
 import org.offpay.protocol.PacketHeader;
 
 /** Runs one plan on funded wallets: preparation, the timed load, then the audit. */
@@ -71,6 +76,8 @@ public final class PlanRunner {
       load = new TimedLoad(context, client, uploadLog, start.micros()).run(window, concurrentTask);
     }
     long endMicros = HistoryClock.getMicros();
+    ServerLayout layout = ServerLayout.of(connection.getTopology());
+    load = addExternalFaults(load, layout, start);
     LedgerModel model =
         new LedgerAudit(context, determineConditions(load, retentionMillis))
             .auditLedger(computeExpiryMicros(start));
@@ -80,9 +87,7 @@ public final class PlanRunner {
     details.putAll(load.extraFigures());
     details.put(Report.EXEMPTED_COUNTS, context.violations().listExemptionCounts());
     if (!load.faults().isEmpty()) {
-      details.put(
-          "shard_replicas",
-          connection.getTopology().shards().stream().map(Topology.Shard::replicas).toList());
+      details.put("shard_replicas", layout.shardReplicas());
     }
     Report report =
         new Report(
@@ -94,7 +99,27 @@ public final class PlanRunner {
             window.computeFigures(),
             load.statistics().computeFigures(),
             details);
-    return new RunResult(report, history, model, load.statistics(), start, endMicros);
+    return new RunResult(
+        report, history, model, load.statistics(), start, endMicros, layout, context.violations());
+  }
+
+  /** An unreadable file fails the run, but the run still yields its report and history. */
+  private LoadResult addExternalFaults(LoadResult load, ServerLayout layout, SharedInstant start) {
+    Path file = fixture.getTarget().faultsFile();
+    if (file == null) {
+      return load;
+    }
+    try {
+      List<FaultFigures> faults = ExternalFaults.readFile(file);
+      return new LoadResult(
+          load.statistics(),
+          ExternalFaults.shiftToHistoryFile(faults, start.micros()),
+          ExternalFaults.listDowntimes(faults, layout),
+          load.extraFigures());
+    } catch (IOException | IllegalArgumentException exception) {
+      context.violations().add(Check.SETTLEMENT, "cannot read --faults: " + exception);
+      return load;
+    }
   }
 
   /** Returns the start of the load if the deadlines of expiring allowances have fixed it. */

@@ -7,6 +7,8 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.offpay.bench.check.LedgerModel;
+import org.offpay.bench.check.ServerLayout;
+import org.offpay.bench.check.ViolationCollector;
 import org.offpay.bench.group.GeneratorGroup.SharedInstant;
 import org.offpay.bench.group.GeneratorId;
 import org.offpay.bench.group.PartialResult;
@@ -23,7 +25,9 @@ public record RunResult(
     LedgerModel model,
     TrafficStatistics statistics,
     SharedInstant loadStart,
-    long loadEndMicros) {
+    long loadEndMicros,
+    ServerLayout layout,
+    ViolationCollector violations) {
 
   public void writeHistory(Path file) throws IOException {
     HistoryWriter.writeFile(history, loadStart.micros(), model.getBankClockOffsetMicros(), file);
@@ -51,6 +55,11 @@ public record RunResult(
         statistics,
         history.sumDeposits() - Arrays.stream(payees.deposits()).sum(),
         history.snapshots(),
-        payees);
+        payees,
+        new PartialResult.Findings(
+            violations.listMessagesWithoutDelays(),
+            violations.listDelays(),
+            layout,
+            loadStart.micros()));
   }
 }

@@ -4,7 +4,9 @@ import static org.offpay.bench.workload.FieldChecks.checkRange;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 
-/** A fault that hits {@code count} processes during the timed run and is undone afterwards. */
+/**
+ * A fault that hits {@code count} servers or sites during the timed run and is undone afterwards.
+ */
 public record Fault(
     @JsonProperty("at_s") double atSeconds,
     Action action,
@@ -25,7 +27,9 @@ public record Fault(
     /** Kill, then restart with an empty disk. */
     WIPE,
     /** Kill, then restart with a copy of the disk from before the timed run. */
-    ROLLBACK;
+    ROLLBACK,
+    /** Silence toward everyone, then a restart as after a reboot. */
+    POWER_LOSS;
 
     /**
      * Returns whether the process still counts as available, so that it excuses no late payment.
@@ -35,10 +39,11 @@ public record Fault(
     }
   }
 
-  /** Which kind of process: a node that leads a shard, or the busiest gateway. */
+  /** A node that leads a shard, the busiest gateway, or every server of a leader's zone. */
   public enum Target {
     NODE,
-    GATEWAY
+    GATEWAY,
+    SITE
   }
 
   public Fault {

@@ -39,8 +39,10 @@ public record Workload(
     Map<PaymentKind, Double> invalidFractions,
     SettledHistory history,
     ExpiringAllowances expiringAllowances,
+    @JsonProperty("expiry_margin_s") double expiryMarginSeconds,
     Uplink uplink,
     int junkConnections,
+    @JsonProperty("site_round_trip_ms") double siteRoundTripMillis,
     List<Fault> faults) {
 
   static final int MAX_DURATION_SECONDS = 7200;
@@ -49,6 +51,7 @@ public record Workload(
   private static final int MAX_SERIAL_COUNT = 4096;
   private static final int MAX_PACKETS_PER_REQUEST = 1024;
   private static final int MAX_JUNK_CONNECTIONS = 2048;
+  private static final int MAX_SITE_ROUND_TRIP_MILLIS = 1000;
 
   /** The order in which the serials of one payer first arrive. */
   public enum SerialOrder {
@@ -152,6 +155,8 @@ public record Workload(
     checkFraction("datagram_fraction", datagramFraction);
     checkFraction("hot_payee_read_fraction", hotPayeeReadFraction);
     checkRange("junk_connections", junkConnections, 0, MAX_JUNK_CONNECTIONS);
+    checkRange("expiry_margin_s", expiryMarginSeconds, 0, MAX_DURATION_SECONDS);
+    checkRange("site_round_trip_ms", siteRoundTripMillis, 0, MAX_SITE_ROUND_TRIP_MILLIS);
     checkInvalidFractions(invalidFractions);
 
     double durationSeconds = sumDurations(phases);

@@ -386,6 +386,42 @@ class HistoryCheckerTest {
         .allMatch(text -> text.startsWith("check 7: "));
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, was not in the ledger", "false, in a read"})
+  void reportMissingPayments_lostPayment_isExcusableOnlyIfItsReceiptIsLater(
+      boolean isReceiptLater, String expectedText) {
+    SimulatedRun run =
+        new SimulatedRun(HANGUPS) {
+          @Override
+          protected Verdict answerUpload(int payment, int upload) {
+            return upload == 0 ? null : super.answerUpload(payment, upload);
+          }
+        }.simulate();
+    HistoryChecker checker = new HistoryChecker(run.createModel(), wallet -> true);
+    int[] payments = IntStream.range(0, run.history.plan().payments().size()).toArray();
+    UploadLog log = run.history.addUploadLog(UploadSchedule.createUntimed(payments));
+    for (int payment : payments) {
+      long millis = payment == 0 && isReceiptLater ? SimulatedRun.END_MICROS / 1000 : 0;
+      Verdict receipt =
+          new Verdict(
+              run.history.packets().getSubject(payment),
+              Outcome.SETTLED,
+              millis,
+              1,
+              SimulatedRun.VALID_SIGNATURE);
+      log.recordEnd(payment, 0, SimulatedRun.END_MICROS, receipt.encode());
+    }
+    ViolationCollector violations = new ViolationCollector();
+
+    checker.reportMissingPayments(
+        run.history.finalReads().listReads(), SimulatedRun.END_MICROS, violations);
+
+    assertThat(violations.listMessages())
+        .isNotEmpty()
+        .allMatch(text -> text.startsWith("check 7: ") && text.contains(expectedText));
+    assertThat(violations.listDelays()).hasSize(isReceiptLater ? 1 : 0);
+  }
+
   private static List<String> checkUnansweredPayments(SimulatedRun run) {
     ViolationCollector violations = new ViolationCollector();
     new HistoryChecker(run.simulate().createModel(), wallet -> true)

@@ -9,13 +9,20 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.offpay.bench.TestReports;
+import org.offpay.bench.check.Check;
+import org.offpay.bench.check.Delay;
+import org.offpay.bench.check.ServerLayout;
+import org.offpay.bench.cluster.ExternalFaults;
 import org.offpay.bench.history.BalanceRead;
 import org.offpay.bench.history.SnapshotRead;
+import org.offpay.bench.history.UploadLog;
 import org.offpay.bench.report.Report;
 import org.offpay.bench.report.TrafficStatistics;
 
@@ -24,6 +31,8 @@ import org.offpay.bench.report.TrafficStatistics;
  * to one payee, who starts with 100, between 1,000 and 1,010 ms.
  */
 class ResultMergerTest {
+  private static final long UNIX_MICROS = 1_800_000_000_000_000L;
+
   @TempDir Path directory;
 
   @ParameterizedTest
@@ -45,7 +54,7 @@ class ResultMergerTest {
             writePart(1, reads, finalBalance, 0),
             writePart(0, List.of(), finalBalance, snapshotTotal));
 
-    Report merged = ResultMerger.readParts(reports).mergeReports();
+    Report merged = ResultMerger.readParts(reports).mergeReports(List.of());
 
     assertThat(merged.violations())
         .hasSize(failedCheck.isEmpty() ? 0 : 1)
@@ -54,11 +63,81 @@ class ResultMergerTest {
 
   @Test
   void mergeReports_twoGenerators_addsTheirHistograms() throws IOException {
-    Report merged = ResultMerger.readParts(List.of(writePart(0), writePart(1))).mergeReports();
+    Report merged =
+        ResultMerger.readParts(List.of(writePart(0), writePart(1))).mergeReports(List.of());
 
     assertThat(merged.traffic().uploadCount()).isEqualTo(200);
     assertThat(merged.traffic().uploadLatencyMs().p50()).isCloseTo(10, within(0.1));
     assertThat(merged.traffic().uploadLatencyMs().p99()).isCloseTo(20, within(0.1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "power_loss, gateway-1, 1, 20, gateway_loss",
+    "power_loss, gateway-1, 5, 20, ''",
+    "power_loss, gateway-0, 1, 20, ''",
+    "partition, gateway-1, 1, 20, gateway_down",
+    "partition, gateway-1, 1, 5, ''",
+    "stutter, gateway-1, 1, 20, ''",
+    "kill, node-0 node-1, 1, 20, outage",
+    "kill, node-0, 1, 20, ''",
+  })
+  void mergeReports_paymentDecidedAfter45Seconds_passesOnlyIfAnExternalFaultExcusesIt(
+      String action, String servers, int startSecond, int endSecond, String exemption)
+      throws IOException {
+    Delay delay =
+        new Delay(
+            Check.SETTLEMENT,
+            "late",
+            0,
+            0,
+            List.of(new UploadLog.Acceptance(1, UNIX_MICROS)),
+            UNIX_MICROS + 45_000_000);
+    String periods =
+        Stream.of(servers.split(" "))
+            .map(
+                server ->
+                    "{\"server\": \"%s\", \"start_us\": %d, \"end_us\": %d}"
+                        .formatted(
+                            server,
+                            UNIX_MICROS + startSecond * 1_000_000L,
+                            UNIX_MICROS + endSecond * 1_000_000L))
+            .collect(Collectors.joining(","));
+    Path file =
+        Files.writeString(
+            directory.resolve("faults"),
+            "[{\"action\": \"%s\", \"servers\": [%s]}]".formatted(action, periods));
+    ResultMerger merger =
+        ResultMerger.readParts(List.of(writePart(0), writePart(1, List.of(), 114, 1100, delay)));
+
+    Report merged = merger.mergeReports(ExternalFaults.readFile(file));
+
+    assertThat(merger.mergeReports(List.of()).violations()).containsExactly("check 1: late");
+    assertThat(merged.faults().get(0).atSeconds()).isEqualTo(startSecond);
+    if (exemption.isEmpty()) {
+      assertThat(merged.violations()).containsExactly("check 1: late");
+    } else {
+      assertThat(merged.violations()).isEmpty();
+      assertThat(merged.listExemptedCounts()).containsEntry(exemption, 1L);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "{} | expected an array",
+        "[{'action': 'kill'}] | needs an action and servers",
+        "[{'action': 'kill', 'servers': [{'server': 'node-0', 'start_us': 5, 'end_us': 6}]}] | Unix times in microseconds",
+        "[{'action': 'kill', 'server': 'node-0'}] | server",
+      })
+  void readFile_malformedFaults_namesTheCause(String json, String cause) throws IOException {
+    Path file = Files.writeString(directory.resolve("faults"), json.replace('\'', '"'));
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> ExternalFaults.readFile(file))
+        .withMessageContaining(cause);
   }
 
   @Test
@@ -92,7 +171,8 @@ class ResultMergerTest {
     return writePart(index, List.of(), 114, 1100);
   }
 
-  private Path writePart(int index, List<BalanceRead> reads, long finalBalance, long snapshotTotal)
+  private Path writePart(
+      int index, List<BalanceRead> reads, long finalBalance, long snapshotTotal, Delay... delays)
       throws IOException {
     TrafficStatistics statistics = new TrafficStatistics(10);
     statistics.countUploads(0, 100);
@@ -112,7 +192,12 @@ class ResultMergerTest {
             statistics,
             500,
             List.of(new SnapshotRead(0, 0, snapshotTotal, 0)),
-            payees)
+            payees,
+            new PartialResult.Findings(
+                List.of(),
+                List.of(delays),
+                new ServerLayout(List.of(0, 1), List.of(List.of(0, 1, 2))),
+                UNIX_MICROS))
         .writeBeside(reportFile);
     return reportFile;
   }

@@ -62,7 +62,12 @@ public final class ClusterNetwork implements Closeable {
 
   /** Delays all that {@code server} sends to other servers. */
   public NetworkPartition delayTraffic(ServerId server, Duration delay) {
-    return proxies.delayTraffic(traffic -> traffic.sender().equals(server), delay);
+    return delayTraffic(traffic -> traffic.sender().equals(server), delay);
+  }
+
+  /** Delays the selected directions. */
+  public NetworkPartition delayTraffic(Predicate<DirectedLink> selector, Duration delay) {
+    return proxies.delayTraffic(selector, delay);
   }
 
   /** Blocks the selected directions. */
