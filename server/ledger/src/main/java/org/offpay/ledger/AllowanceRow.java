@@ -1,86 +1,97 @@
 package org.offpay.ledger;
 
 import java.nio.ByteBuffer;
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
+import java.nio.ByteOrder;
+import java.util.Objects;
 import org.offpay.ledger.api.AllowanceTerms;
 import org.offpay.ledger.api.BigEndian;
 import org.offpay.protocol.PaymentLayout;
 import org.offpay.protocol.WalletId;
 
 /**
- * Everything that deciding a payment reads about its allowance, in primitive fields. The
- * deduplication state is the unspent amount, a watermark below which every serial is decided, and a
- * bitmap window over the serials above it.
+ * A view of the record that holds everything that deciding a payment reads about its allowance. The
+ * deduplication state is the unspent amount, and a bitmap of the decided serials. The view of a
+ * live allowance is valid until the shard next releases one.
  */
 final class AllowanceRow {
   static final long NO_GROUP = -1;
 
-  private static final int KEY_X_OFFSET = 1;
+  private static final int KEY_PREFIX_OFFSET = RecordTable.HEADER_BYTES;
+  private static final int SERIAL_COUNT_OFFSET = 14;
+  private static final int FIRST_SERIAL_OFFSET = 16;
+  private static final int EXPIRY_OFFSET = 24;
+  private static final int DEADLINE_OFFSET = 32;
+  private static final int MAX_PAYMENT_OFFSET = 40;
+  private static final int UNSPENT_OFFSET = 48;
+  private static final int ARCHIVE_GROUP_OFFSET = 56;
+  private static final int ID_OFFSET = 64;
+  private static final int COORDINATES_OFFSET = 80;
+  private static final int BITMAP_OFFSET = 144;
+  private static final int ID_BYTES = COORDINATES_OFFSET - ID_OFFSET;
+  private static final int COORDINATES_BYTES = BITMAP_OFFSET - COORDINATES_OFFSET;
+
+  /** The key's coordinates follow its prefix byte. */
+  private static final int PAYMENT_COORDINATES_OFFSET = PaymentLayout.PAYER_KEY_OFFSET + 1;
+
   private static final int USAGE_HEADER_BYTES = Long.BYTES + 1;
 
   final long wallet;
   final long firstSerial;
+  final int serialCount;
   final long expiresAtMillis;
   final long uploadDeadlineMillis;
-  private final long maxPaymentAmount;
-  private final long id0;
-  private final long id1;
-  private final byte keyPrefix;
-  private final long keyX0;
-  private final long keyX1;
-  private final long keyX2;
-  private final long keyX3;
-  private final long keyY0;
-  private final long keyY1;
-  private final long keyY2;
-  private final long keyY3;
+  final boolean released;
 
-  private final short serialCount;
+  /** The address in its {@link RecordTable}, which a released allowance lacks. */
+  final int address;
 
-  private long unspent;
+  private final ByteBuffer page;
+  private final int offset;
 
-  /** The number of leading 64-serial words that are full and no longer in the window. */
-  private byte watermarkWords;
+  AllowanceRow(ByteBuffer page, int offset, int address) {
+    this.page = page;
+    this.offset = offset;
+    this.address = address;
+    released = address == RecordTable.NO_ADDRESS;
+    wallet = getLong(RecordTable.WALLET_OFFSET);
+    firstSerial = getLong(FIRST_SERIAL_OFFSET);
+    serialCount = page.getShort(offset + SERIAL_COUNT_OFFSET);
+    expiresAtMillis = getLong(EXPIRY_OFFSET);
+    uploadDeadlineMillis = getLong(DEADLINE_OFFSET);
+  }
 
-  private long[] window;
+  /** Writes an unused allowance to a record whose fields are zero. */
+  static AllowanceRow create(AllowanceTerms terms, ByteBuffer page, int offset, int address) {
+    page.putLong(offset + RecordTable.WALLET_OFFSET, terms.wallet().value())
+        .put(offset + KEY_PREFIX_OFFSET, terms.payerKey()[0])
+        .putShort(offset + SERIAL_COUNT_OFFSET, (short) terms.serialCount())
+        .putLong(offset + FIRST_SERIAL_OFFSET, terms.firstSerial())
+        .putLong(offset + EXPIRY_OFFSET, terms.expiresAtMillis())
+        .putLong(offset + DEADLINE_OFFSET, terms.uploadDeadlineMillis())
+        .putLong(offset + MAX_PAYMENT_OFFSET, terms.maxPaymentAmount())
+        .putLong(offset + UNSPENT_OFFSET, terms.ceiling())
+        .putLong(offset + ARCHIVE_GROUP_OFFSET, NO_GROUP);
+    for (int index = 0; index < ID_BYTES; index += Long.BYTES) {
+      page.putLong(offset + ID_OFFSET + index, BigEndian.getLong(terms.allowanceId(), index));
+    }
+    for (int index = 0; index < COORDINATES_BYTES; index += Long.BYTES) {
+      page.putLong(
+          offset + COORDINATES_OFFSET + index, BigEndian.getLong(terms.payerKey(), 1 + index));
+    }
+    return new AllowanceRow(page, offset, address);
+  }
 
-  /** The wallet's next live allowance, in descending order of serial. */
-  @Nullable AllowanceRow next;
+  /** Returns a released allowance, with a record of its own on the heap. */
+  static AllowanceRow createReleased(AllowanceTerms terms, byte[] usage) {
+    ByteBuffer page =
+        ByteBuffer.allocate(computeRecordBytes(terms.serialCount())).order(ByteOrder.LITTLE_ENDIAN);
+    AllowanceRow row = create(terms, page, 0, RecordTable.NO_ADDRESS);
+    row.decodeUsage(usage);
+    return row;
+  }
 
-  /** Whether the stored usage is out of date. */
-  boolean dirty;
-
-  boolean released;
-
-  /**
-   * The group of its payments in this replica's archive. It is not stored, so a restart starts
-   * another.
-   */
-  long archiveGroup = NO_GROUP;
-
-  AllowanceRow(AllowanceTerms terms) {
-    wallet = terms.wallet().value();
-    firstSerial = terms.firstSerial();
-    serialCount = (short) terms.serialCount();
-    expiresAtMillis = terms.expiresAtMillis();
-    uploadDeadlineMillis = terms.uploadDeadlineMillis();
-    maxPaymentAmount = terms.maxPaymentAmount();
-    ByteBuffer id = ByteBuffer.wrap(terms.allowanceId());
-    id0 = id.getLong();
-    id1 = id.getLong();
-    ByteBuffer key = ByteBuffer.wrap(terms.payerKey());
-    keyPrefix = key.get();
-    keyX0 = key.getLong();
-    keyX1 = key.getLong();
-    keyX2 = key.getLong();
-    keyX3 = key.getLong();
-    keyY0 = key.getLong();
-    keyY1 = key.getLong();
-    keyY2 = key.getLong();
-    keyY3 = key.getLong();
-    unspent = terms.ceiling();
-    window = new long[(serialCount + Long.SIZE - 1) / Long.SIZE];
+  static int computeRecordBytes(int serialCount) {
+    return BITMAP_OFFSET + countWords(serialCount) * Long.BYTES;
   }
 
   long getLastSerial() {
@@ -88,16 +99,19 @@ final class AllowanceRow {
   }
 
   long getUnspent() {
-    return unspent;
+    return getLong(UNSPENT_OFFSET);
   }
 
-  /** Returns a meaningless sum of fields from all parts of the row. */
-  long readEachCacheLine() {
-    return serialCount + maxPaymentAmount + keyY0 + archiveGroup;
+  /**
+   * Returns the group of its payments in this replica's archive, or {@link #NO_GROUP}. It is not
+   * stored, so a restart starts another.
+   */
+  long getArchiveGroup() {
+    return getLong(ARCHIVE_GROUP_OFFSET);
   }
 
-  long readLastWindowWord() {
-    return window.length == 0 ? 0 : window[window.length - 1];
+  void setArchiveGroup(long group) {
+    setLong(ARCHIVE_GROUP_OFFSET, group);
   }
 
   boolean covers(long serial) {
@@ -106,51 +120,45 @@ final class AllowanceRow {
 
   /** Returns whether the payment names this allowance's id and key. */
   boolean matches(PaymentView payment) {
-    int idOffset = PaymentLayout.ALLOWANCE_ID_OFFSET;
-    int keyOffset = PaymentLayout.PAYER_KEY_OFFSET + KEY_X_OFFSET;
-    return payment.getLong(idOffset) == id0
-        && payment.getLong(idOffset + 8) == id1
-        && payment.getLong(keyOffset) == keyX0
-        && payment.getLong(keyOffset + 8) == keyX1
-        && payment.getLong(keyOffset + 16) == keyX2
-        && payment.getLong(keyOffset + 24) == keyX3
-        && payment.getLong(keyOffset + 32) == keyY0
-        && payment.getLong(keyOffset + 40) == keyY1
-        && payment.getLong(keyOffset + 48) == keyY2
-        && payment.getLong(keyOffset + 56) == keyY3
-        && payment.getByte(PaymentLayout.PAYER_KEY_OFFSET) == keyPrefix;
+    long difference =
+        payment.getByte(PaymentLayout.PAYER_KEY_OFFSET) ^ page.get(offset + KEY_PREFIX_OFFSET);
+    for (int index = 0; index < ID_BYTES; index += Long.BYTES) {
+      difference |=
+          payment.getLong(PaymentLayout.ALLOWANCE_ID_OFFSET + index) ^ getLong(ID_OFFSET + index);
+    }
+    for (int index = 0; index < COORDINATES_BYTES; index += Long.BYTES) {
+      difference |=
+          payment.getLong(PAYMENT_COORDINATES_OFFSET + index) ^ getLong(COORDINATES_OFFSET + index);
+    }
+    return difference == 0;
   }
 
   /**
    * Completes a payment from which a log entry has omitted the fields that {@link #matches} reads.
    */
   void writeIdAndKey(PaymentView payment) {
-    int idOffset = PaymentLayout.ALLOWANCE_ID_OFFSET;
-    int keyOffset = PaymentLayout.PAYER_KEY_OFFSET + KEY_X_OFFSET;
-    payment.setLong(idOffset, id0);
-    payment.setLong(idOffset + 8, id1);
-    payment.setByte(PaymentLayout.PAYER_KEY_OFFSET, keyPrefix);
-    payment.setLong(keyOffset, keyX0);
-    payment.setLong(keyOffset + 8, keyX1);
-    payment.setLong(keyOffset + 16, keyX2);
-    payment.setLong(keyOffset + 24, keyX3);
-    payment.setLong(keyOffset + 32, keyY0);
-    payment.setLong(keyOffset + 40, keyY1);
-    payment.setLong(keyOffset + 48, keyY2);
-    payment.setLong(keyOffset + 56, keyY3);
+    payment.setByte(PaymentLayout.PAYER_KEY_OFFSET, page.get(offset + KEY_PREFIX_OFFSET));
+    for (int index = 0; index < ID_BYTES; index += Long.BYTES) {
+      payment.setLong(PaymentLayout.ALLOWANCE_ID_OFFSET + index, getLong(ID_OFFSET + index));
+    }
+    for (int index = 0; index < COORDINATES_BYTES; index += Long.BYTES) {
+      payment.setLong(PAYMENT_COORDINATES_OFFSET + index, getLong(COORDINATES_OFFSET + index));
+    }
   }
 
   boolean canPay(long amount) {
-    return amount <= unspent && amount <= maxPaymentAmount;
+    return amount <= getUnspent() && amount <= getLong(MAX_PAYMENT_OFFSET);
   }
 
+  /** This allowance must cover {@code serial}. */
   boolean isDecided(long serial) {
-    int index = getWindowIndex(serial);
-    return index < 0 || (window[index / Long.SIZE] & (1L << index)) != 0;
+    int index = getSerialIndex(serial);
+    return (getWord(index / Long.SIZE) & (1L << index)) != 0;
   }
 
   /** Marks {@code serial} as decided and debits {@code amount}, which is 0 for an overspend. */
   void decide(long serial, long amount) {
+    long unspent = getUnspent();
     if (released || amount < 0 || amount > unspent || isDecided(serial)) {
       throw new IllegalStateException(
           "broken allowance invariant: debit of "
@@ -163,44 +171,54 @@ final class AllowanceRow {
               + unspent
               + " unspent");
     }
-    unspent -= amount;
-    int index = getWindowIndex(serial);
-    window[index / Long.SIZE] |= 1L << index;
-    while (window.length > 0 && window[0] == -1L) {
-      window = Arrays.copyOfRange(window, 1, window.length);
-      watermarkWords++;
-    }
+    setLong(UNSPENT_OFFSET, unspent - amount);
+    int index = getSerialIndex(serial);
+    setWord(index / Long.SIZE, getWord(index / Long.SIZE) | (1L << index));
   }
 
   int getDecidedCount() {
-    return watermarkWords * Long.SIZE + Arrays.stream(window).mapToInt(Long::bitCount).sum();
+    int decidedCount = 0;
+    for (int index = 0; index < countWords(serialCount); index++) {
+      decidedCount += Long.bitCount(getWord(index));
+    }
+    return decidedCount;
   }
 
-  /** Encodes the deduplication state: at most 41 bytes for 200 serials. */
+  /**
+   * Encodes the deduplication state: the unspent amount, the number of leading full words of the
+   * bitmap, and its other words up to the last that is not zero. At most 41 bytes for 200 serials.
+   */
   byte[] encodeUsage() {
-    int wordCount = window.length;
-    while (wordCount > 0 && window[wordCount - 1] == 0) {
-      wordCount--;
+    int endWord = countWords(serialCount);
+    while (endWord > 0 && getWord(endWord - 1) == 0) {
+      endWord--;
     }
-    byte[] usage = new byte[USAGE_HEADER_BYTES + wordCount * Long.BYTES];
-    BigEndian.setLong(usage, 0, unspent);
-    usage[Long.BYTES] = watermarkWords;
-    for (int index = 0; index < wordCount; index++) {
-      BigEndian.setLong(usage, USAGE_HEADER_BYTES + index * Long.BYTES, window[index]);
+    int fullWordCount = 0;
+    while (fullWordCount < endWord && getWord(fullWordCount) == -1L) {
+      fullWordCount++;
+    }
+    byte[] usage = new byte[USAGE_HEADER_BYTES + (endWord - fullWordCount) * Long.BYTES];
+    BigEndian.setLong(usage, 0, getUnspent());
+    usage[Long.BYTES] = (byte) fullWordCount;
+    for (int index = fullWordCount; index < endWord; index++) {
+      BigEndian.setLong(
+          usage, USAGE_HEADER_BYTES + (index - fullWordCount) * Long.BYTES, getWord(index));
     }
     return usage;
   }
 
-  /** Restores the deduplication state of a newly constructed row. */
-  void decodeUsage(byte[] encoded) {
-    ByteBuffer usage = ByteBuffer.wrap(encoded);
-    unspent = usage.getLong();
-    watermarkWords = usage.get();
-    if (watermarkWords > 0) {
-      window = new long[window.length - watermarkWords];
+  /** Restores the deduplication state of a newly created row. */
+  void decodeUsage(byte[] usage) {
+    int fullWordCount = usage[Long.BYTES];
+    int endWord = fullWordCount + (usage.length - USAGE_HEADER_BYTES) / Long.BYTES;
+    if (fullWordCount < 0 || endWord > countWords(serialCount)) {
+      throw new IllegalStateException(
+          "a usage row has " + endWord + " bitmap words for " + serialCount + " serials");
     }
-    for (int index = 0; usage.hasRemaining(); index++) {
-      window[index] = usage.getLong();
+    setLong(UNSPENT_OFFSET, decodeUnspent(usage));
+    for (int index = 0; index < endWord; index++) {
+      int usageOffset = USAGE_HEADER_BYTES + (index - fullWordCount) * Long.BYTES;
+      setWord(index, index < fullWordCount ? -1L : BigEndian.getLong(usage, usageOffset));
     }
   }
 
@@ -208,7 +226,28 @@ final class AllowanceRow {
     return BigEndian.getLong(usage, 0);
   }
 
-  private int getWindowIndex(long serial) {
-    return (int) (serial - firstSerial) - watermarkWords * Long.SIZE;
+  private static int countWords(int serialCount) {
+    return (serialCount + Long.SIZE - 1) / Long.SIZE;
+  }
+
+  /** Checks the range, because the bytes beyond the bitmap belong to another allowance. */
+  private int getSerialIndex(long serial) {
+    return (int) Objects.checkIndex(serial - firstSerial, serialCount);
+  }
+
+  private long getWord(int index) {
+    return getLong(BITMAP_OFFSET + index * Long.BYTES);
+  }
+
+  private void setWord(int index, long word) {
+    setLong(BITMAP_OFFSET + index * Long.BYTES, word);
+  }
+
+  private long getLong(int fieldOffset) {
+    return page.getLong(offset + fieldOffset);
+  }
+
+  private void setLong(int fieldOffset, long value) {
+    page.putLong(offset + fieldOffset, value);
   }
 }

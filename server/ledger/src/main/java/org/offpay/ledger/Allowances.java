@@ -26,9 +26,6 @@ final class Allowances {
   /** Bounds the releases, and the retirements, that one log entry performs. */
   static final int MAX_STEP_SIZE = 256;
 
-  /** Bounds how long a flush holds the ledger's lock. */
-  private static final int MAX_DIRTY_COUNT = 1 << 18;
-
   private final RowStore rows;
   private final ShardClock clock;
   private final Wallets wallets;
@@ -84,8 +81,7 @@ final class Allowances {
     long position = feed.append(new FeedEvent.AllowanceIssued(clock.getTimeMillis(), terms));
     feed.pin(position);
     feed.recordAllowance(terms);
-    AllowanceRow row = new AllowanceRow(terms);
-    live.add(row);
+    AllowanceRow row = live.add(terms);
     releaseQueue.add(createLiveKey(row), Cbor.encode(new AllowanceTermsRow(terms, position)));
     return terms;
   }
@@ -96,7 +92,7 @@ final class Allowances {
           RefusalCode.WALLET_BLOCKED,
           "wallet " + wallet + " is blocked after a double spend or an overspend");
     }
-    if (listLive(wallet).count() >= Limits.MAX_LIVE_ALLOWANCES_PER_WALLET) {
+    if (live.list(wallet.value()).size() >= Limits.MAX_LIVE_ALLOWANCES_PER_WALLET) {
       throw new RefusalException(
           RefusalCode.LIMIT_EXCEEDED,
           "wallet "
@@ -155,7 +151,7 @@ final class Allowances {
   }
 
   long countLiveSerials(WalletId wallet) {
-    return listLive(wallet).mapToLong(row -> row.getLastSerial() + 1 - row.firstSerial).sum();
+    return listLive(wallet).mapToLong(row -> row.serialCount).sum();
   }
 
   List<ReadSyncState.Usage> listUsages(WalletId wallet) {
@@ -194,22 +190,20 @@ final class Allowances {
         retirementQueue.takeBelow(clock.getExpiryTimeMillis(), MAX_STEP_SIZE)) {
       retireIfOldest(new WalletId(Table.getField(item.key(), 1)), Table.getField(item.key(), 2));
     }
-    if (live.getDirtyCount() >= MAX_DIRTY_COUNT) {
-      live.flush(rows);
-    }
   }
 
   private void release(AllowanceTermsRow issued) {
     AllowanceTerms terms = issued.terms();
-    AllowanceRow row = live.release(terms.wallet().value(), terms.firstSerial());
-    wallets.updateAccount(terms.wallet(), account -> account.credit(row.getUnspent()));
+    byte[] usage = live.release(terms);
+    long unspent = AllowanceRow.decodeUnspent(usage);
+    wallets.updateAccount(terms.wallet(), account -> account.credit(unspent));
     long position =
         feed.append(
             new FeedEvent.EscrowReleased(
-                clock.getTimeMillis(), terms.wallet(), row.getUnspent(), terms.allowanceId()));
+                clock.getTimeMillis(), terms.wallet(), unspent, terms.allowanceId()));
     rows.put(
-        Table.RELEASED_ALLOWANCE.createKey(row.wallet, row.getLastSerial()),
-        Cbor.encode(new ReleasedAllowance(issued, row.encodeUsage(), position)));
+        Table.RELEASED_ALLOWANCE.createKey(terms.wallet().value(), terms.getLastSerial()),
+        Cbor.encode(new ReleasedAllowance(issued, usage, position)));
     queueRetirement(terms);
   }
 
@@ -248,11 +242,7 @@ final class Allowances {
   }
 
   private Stream<AllowanceRow> listLive(WalletId wallet) {
-    Stream.Builder<AllowanceRow> result = Stream.builder();
-    for (AllowanceRow row = live.getNewest(wallet.value()); row != null; row = row.next) {
-      result.add(row);
-    }
-    return result.build();
+    return live.list(wallet.value()).stream();
   }
 
   private Stream<ReleasedAllowance> listReleased(long wallet, long fromSerial, int limit) {

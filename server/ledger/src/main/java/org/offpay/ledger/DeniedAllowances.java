@@ -110,7 +110,7 @@ final class DeniedAllowances {
 
   /** Called before {@code updated} is stored. */
   void onProfileChange(WalletId wallet, WalletProfile updated) {
-    if (format.isAtLeast(EntryFormat.V3) && live.getNewest(wallet.value()) != null) {
+    if (format.isAtLeast(EntryFormat.V3) && !live.list(wallet.value()).isEmpty()) {
       indexWallet(
           wallet.value(),
           updated,
@@ -156,7 +156,7 @@ final class DeniedAllowances {
    * A key that returns, as when a lost phone is found, clears the entries of its own allowances.
    */
   private void indexWallet(long wallet, WalletProfile profile, boolean hasNewKey) {
-    for (AllowanceRow row = live.getNewest(wallet); row != null; row = row.next) {
+    for (AllowanceRow row : live.list(wallet)) {
       AllowanceTerms terms = allowances.getTerms(row);
       byte[] key =
           Table.DENIED_ALLOWANCE.createKey(

@@ -185,10 +185,10 @@ final class Feed {
   void appendPayment(
       PaymentView payment, AllowanceRow allowance, long packedDecision, boolean isSettled) {
     payment.encodeRecord(packedDecision, paymentRecord);
-    if (allowance.archiveGroup == AllowanceRow.NO_GROUP) {
-      allowance.archiveGroup = archive.allocateGroup();
+    if (allowance.getArchiveGroup() == AllowanceRow.NO_GROUP) {
+      allowance.setArchiveGroup(archive.allocateGroup());
     }
-    long position = advanceEnd(archive.appendPayment(paymentRecord, allowance.archiveGroup));
+    long position = advanceEnd(archive.appendPayment(paymentRecord, allowance.getArchiveGroup()));
     archive.indexSerial(payment.getPayer(), payment.getSerial(), position);
     if (isSettled) {
       archive.indexWallet(payment.getPayee(), position);

@@ -1,5 +1,6 @@
 package org.offpay.ledger;
 
+import org.offpay.ledger.api.command.IssueAllowance;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -41,6 +42,8 @@ import org.offpay.protocol.WalletId;
  * then be half applied, so the ledger refuses every later call.
  */
 public final class Ledger {
+  private static final long UNSHARED_ACCOUNT_BYTES = 64 << 20;
+
   private final ReentrantLock lock = new ReentrantLock();
   private final RequestHandlers scanHandlers = new RequestHandlers();
   private final Shard shard;
@@ -73,19 +76,49 @@ public final class Ledger {
         ReadSnapshotDigest.class, query -> readCut(query, SnapshotQueries::readDigest));
   }
 
+  /** Opens a ledger with memory of its own, which needs no {@link #releaseMemory}. */
+  public static Ledger open(int shard, int foundingShardCount, RowStore rows, Archive archive) {
+    return open(
+        shard,
+        foundingShardCount,
+        rows,
+        archive,
+        new LedgerMemory(Long.MAX_VALUE, UNSHARED_ACCOUNT_BYTES));
+  }
+
   /**
    * Opens the state that a {@link #flush} left in the store, or a new shard on an empty store.
    *
    * @param foundingShardCount the shard count at the cluster's creation, equal on all replicas
    */
-  public static Ledger open(int shard, int foundingShardCount, RowStore rows, Archive archive) {
+  public static Ledger open(int shard, int foundingShardCount, RowStore rows, Archive archive, LedgerMemory memory) {
     ShardRow stored = ShardRow.read(rows);
     if (stored == null) {
       stored = ShardRow.createEmpty(shard, Math.max(foundingShardCount, shard + 1));
     } else if (stored.shard() != shard) {
       throw new IllegalStateException("the store holds shard " + stored.shard() + ", not " + shard);
     }
-    return new Ledger(new Shard(stored, rows, archive), rows, archive);
+    ResidentState resident = new ResidentState(rows, memory);
+    try {
+      resident.load();
+      return new Ledger(new Shard(stored, rows, archive, resident), rows, archive);
+    } catch (RuntimeException e) {
+      resident.close();
+      throw e;
+    }
+  }
+
+  /**
+   * Returns the ledger's pages to its {@link LedgerMemory}. A later call that needs an allowance or
+   * an account throws {@link java.util.concurrent.RejectedExecutionException}.
+   */
+  public void releaseMemory() {
+    lock.lock();
+    try {
+      shard.resident.close();
+    } finally {
+      lock.unlock();
+    }
   }
 
   /**
@@ -188,11 +221,22 @@ public final class Ledger {
   }
 
   /**
-   * Does part of the work of the next {@link #flush}, and returns how many allowances are left to
-   * it.
+   * Returns whether a live allowance has the id and the key of the signed payment at {@code
+   * paymentOffset}, and covers its serial. Reads only memory, and does not wait for the lock.
    */
-  public int flushAllowances(int maxCount) {
-    return callLocked(() -> shard.live.flushOldest(rows, maxCount));
+  public boolean isCoveredByLiveAllowance(byte[] bytes, int paymentOffset) {
+    return shard.resident.allowances.isCovered(new PaymentView(bytes).moveToOffset(paymentOffset));
+  }
+
+  /** Returns whether the wallet has used the command's sequence, so that it issues nothing new. */
+  public boolean isSequenceUsed(IssueAllowance command) {
+    return command.authorization().requestSequence()
+        <= callLocked(() -> shard.requests.getLatest(command.wallet())).sequence();
+  }
+
+  /** Does part of the work of the next {@link #flush}, and returns how many rows are left to it. */
+  public int flushOldestRows(int maxCount) {
+    return callLocked(() -> shard.resident.flushOldest(maxCount));
   }
 
   /** Writes all state to the store, then calls {@code capture} before anything can change it. */

@@ -1,157 +1,175 @@
 package org.offpay.ledger;
 
-import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import static org.offpay.ledger.RecordTable.NO_ADDRESS;
+
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
+import org.offpay.ledger.api.AllowanceTerms;
 import org.offpay.ledger.api.Cbor;
-import org.offpay.ledger.store.RowReader;
+import org.offpay.ledger.api.Limits;
 import org.offpay.ledger.store.RowStore;
 import org.offpay.protocol.WalletId;
 
-/** The allowances that hold escrow, in memory, with their usage written behind at each flush. */
+/**
+ * The allowances that hold escrow, outside the heap, with their usage written behind. All methods
+ * but {@link #isCovered} need the ledger's lock.
+ */
 final class LiveAllowances {
-  /** This many rows fit in the CPU's first-level cache. */
-  static final int PREFETCH_COUNT = 64;
+  static final int PREFETCH_COUNT = RecordTable.PREFETCH_COUNT;
 
-  /** Many small maps, because growing one map of millions of entries would stall the shard. */
-  private static final int PARTITION_BITS = 6;
+  /** The first table has room for this many serials, and each further one for twice as many. */
+  private static final int MIN_BITMAP_BITS = 256;
 
-  private final List<Long2ObjectOpenHashMap<AllowanceRow>> newestByWallet =
-      Stream.generate(Long2ObjectOpenHashMap<AllowanceRow>::new)
-          .limit(1 << PARTITION_BITS)
-          .toList();
-  private final List<AllowanceRow> dirtyRows = new ArrayList<>();
-  private long count;
+  private final RowStore rows;
+  private final RecordTable[] tables = new RecordTable[selectTable(Limits.MAX_SERIAL_COUNT) + 1];
+  private final long[] prefetchedWallets = new long[PREFETCH_COUNT];
 
-  /** Keeps the compiler from removing the reads of {@link #prefetchRows}. */
-  @SuppressWarnings("UnusedVariable")
-  private long prefetchSink;
+  /** Excludes {@link #isCovered} while records are added, moved or removed. */
+  private final StampedLock structureLock = new StampedLock();
 
-  static LiveAllowances load(RowReader rows) {
-    LiveAllowances allowances = new LiveAllowances();
+  LiveAllowances(RowStore rows, TableMemory memory) {
+    this.rows = rows;
+    for (int index = 0; index < tables.length; index++) {
+      int tableIndex = index;
+      tables[index] =
+          new RecordTable(
+              memory,
+              AllowanceRow.computeRecordBytes(MIN_BITMAP_BITS << index),
+              address -> writeUsage(getRow(tables[tableIndex], address)));
+    }
+  }
+
+  /** Reads all live allowances of the store, whatever the memory limit. */
+  void load() {
     Rows.forEach(
         rows,
         Table.LIVE_ALLOWANCE,
-        (key, value) ->
-            allowances.link(new AllowanceRow(Cbor.decode(value, AllowanceTermsRow.class).terms())));
+        (key, value) -> insertRow(Cbor.decode(value, AllowanceTermsRow.class).terms()));
     long[] usageCount = {0};
     Rows.forEach(
         rows,
         Table.USAGE,
         (key, value) -> {
-          allowances.get(Table.getField(key, 0), Table.getField(key, 1)).decodeUsage(value);
+          get(Table.getField(key, 0), Table.getField(key, 1)).decodeUsage(value);
           usageCount[0]++;
         });
-    if (usageCount[0] != allowances.count) {
+    if (usageCount[0] != getCount()) {
       throw new IllegalStateException(
-          "the store has "
-              + allowances.count
-              + " live allowances but "
-              + usageCount[0]
-              + " usage rows");
+          "the store has " + getCount() + " live allowances but " + usageCount[0] + " usage rows");
     }
-    return allowances;
   }
 
   long getCount() {
+    long count = 0;
+    for (RecordTable table : tables) {
+      count += table.getCount();
+    }
     return count;
   }
 
-  /** Returns the head of the wallet's list, which {@link AllowanceRow#next} continues. */
-  @Nullable AllowanceRow getNewest(long wallet) {
-    return getPartition(wallet).get(wallet);
+  /** Returns the wallet's allowances in descending order of serial. */
+  List<AllowanceRow> list(long wallet) {
+    List<AllowanceRow> result = new ArrayList<>();
+    for (RecordTable table : tables) {
+      for (int address = table.findFirst(wallet);
+          address != NO_ADDRESS;
+          address = table.findNext(address)) {
+        result.add(getRow(table, address));
+      }
+    }
+    result.sort(Comparator.comparingLong(row -> -row.firstSerial));
+    return result;
   }
 
   @Nullable AllowanceRow find(long wallet, long serial) {
-    AllowanceRow row = getNewest(wallet);
-    while (row != null && row.firstSerial > serial) {
-      row = row.next;
+    for (RecordTable table : tables) {
+      for (int address = table.findFirst(wallet);
+          address != NO_ADDRESS;
+          address = table.findNext(address)) {
+        AllowanceRow row = getRow(table, address);
+        if (row.covers(serial)) {
+          return row;
+        }
+      }
     }
-    return row != null && row.covers(serial) ? row : null;
+    return null;
   }
 
-  /**
-   * Loads the payers' newest allowances into the CPU's cache. These lookups are independent, so
-   * their cache misses overlap, which those of consecutive decisions do not.
-   */
+  /** Returns whether an allowance with the payment's id and key covers its serial. Thread-safe. */
+  boolean isCovered(PaymentView payment) {
+    long stamp = structureLock.readLock();
+    try {
+      AllowanceRow row = find(payment.getPayer(), payment.getSerial());
+      return row != null && row.matches(payment);
+    } finally {
+      structureLock.unlockRead(stamp);
+    }
+  }
+
+  /** Loads the allowances of up to {@link #PREFETCH_COUNT} payers into the CPU's cache. */
   void prefetchRows(PaymentView payments, int fromIndex, int toIndex) {
-    AllowanceRow[] rows = new AllowanceRow[toIndex - fromIndex];
-    long[] payers = new long[rows.length];
-    for (int index = 0; index < rows.length; index++) {
-      payers[index] = payments.moveTo(fromIndex + index).getPayer();
+    for (int index = fromIndex; index < toIndex; index++) {
+      prefetchedWallets[index - fromIndex] = payments.moveTo(index).getPayer();
     }
-    for (int index = 0; index < rows.length; index++) {
-      rows[index] = getNewest(payers[index]);
+    for (RecordTable table : tables) {
+      table.prefetchWallets(prefetchedWallets, 0, toIndex - fromIndex);
     }
-    prefetchRows(rows);
   }
 
-  private void prefetchRows(AllowanceRow[] rows) {
-    long sum = 0;
-    for (AllowanceRow row : rows) {
-      sum += row == null ? 0 : row.readEachCacheLine();
+  AllowanceRow add(AllowanceTerms terms) {
+    long stamp = structureLock.writeLock();
+    try {
+      AllowanceRow row = insertRow(terms);
+      markDirty(row);
+      return row;
+    } finally {
+      structureLock.unlockWrite(stamp);
     }
-    // A second pass, because the address of a window is known only once its row is loaded.
-    for (AllowanceRow row : rows) {
-      sum += row == null ? 0 : row.readLastWindowWord();
-    }
-    prefetchSink = sum;
   }
 
-  void add(AllowanceRow row) {
-    link(row);
-    markDirty(row);
-  }
-
-  /** Removes and returns the allowance that covers {@code serial}. */
-  AllowanceRow release(long wallet, long serial) {
-    AllowanceRow row = get(wallet, serial);
-    setSuccessor(findPredecessor(row), wallet, row.next);
-    count--;
-    row.next = null;
-    row.released = true;
-    markDirty(row);
-    return row;
+  /** Removes the allowance with {@code terms}, and returns its final usage. */
+  byte[] release(AllowanceTerms terms) {
+    AllowanceRow row = get(terms.wallet().value(), terms.firstSerial());
+    byte[] usage = row.encodeUsage();
+    rows.writeDeferred(createUsageKey(row), null);
+    long stamp = structureLock.writeLock();
+    try {
+      tables[selectTable(row.serialCount)].removeRecord(row.address);
+    } finally {
+      structureLock.unlockWrite(stamp);
+    }
+    return usage;
   }
 
   void markDirty(AllowanceRow row) {
-    if (!row.dirty) {
-      row.dirty = true;
-      dirtyRows.add(row);
+    tables[selectTable(row.serialCount)].markDirty(row.address);
+  }
+
+  /** Returns the tables, for writing their changes. */
+  List<RecordTable> listTables() {
+    return List.of(tables);
+  }
+
+  void close() {
+    long stamp = structureLock.writeLock();
+    try {
+      listTables().forEach(RecordTable::close);
+    } finally {
+      structureLock.unlockWrite(stamp);
     }
   }
 
-  int getDirtyCount() {
-    return dirtyRows.size();
+  private AllowanceRow insertRow(AllowanceTerms terms) {
+    RecordTable table = tables[selectTable(terms.serialCount())];
+    int address = table.addRecord(terms.wallet().value());
+    return AllowanceRow.create(terms, table.getPage(address), table.getOffset(address), address);
   }
 
-  void flush(RowStore rows) {
-    flushOldest(rows, dirtyRows.size());
-  }
-
-  /** Writes the up to {@code maxCount} rows that changed first, and returns how many remain. */
-  int flushOldest(RowStore rows, int maxCount) {
-    List<AllowanceRow> oldest = dirtyRows.subList(0, Math.min(maxCount, dirtyRows.size()));
-    for (int start = 0; start < oldest.size(); start += PREFETCH_COUNT) {
-      List<AllowanceRow> batch =
-          oldest.subList(start, Math.min(oldest.size(), start + PREFETCH_COUNT));
-      flushRows(batch.toArray(AllowanceRow[]::new), rows);
-    }
-    oldest.clear();
-    return dirtyRows.size();
-  }
-
-  private void flushRows(AllowanceRow[] batch, RowStore rows) {
-    prefetchRows(batch);
-    for (AllowanceRow row : batch) {
-      rows.writeDeferred(
-          Table.USAGE.createKey(row.wallet, row.getLastSerial()),
-          row.released ? null : row.encodeUsage());
-      row.dirty = false;
-    }
+  private void writeUsage(AllowanceRow row) {
+    rows.writeDeferred(createUsageKey(row), row.encodeUsage());
   }
 
   private AllowanceRow get(long wallet, long serial) {
@@ -163,35 +181,15 @@ final class LiveAllowances {
     return row;
   }
 
-  private void link(AllowanceRow row) {
-    AllowanceRow predecessor = findPredecessor(row);
-    row.next = predecessor == null ? getNewest(row.wallet) : predecessor.next;
-    setSuccessor(predecessor, row.wallet, row);
-    count++;
+  private static AllowanceRow getRow(RecordTable table, int address) {
+    return new AllowanceRow(table.getPage(address), table.getOffset(address), address);
   }
 
-  private @Nullable AllowanceRow findPredecessor(AllowanceRow row) {
-    AllowanceRow predecessor = null;
-    for (AllowanceRow other = getNewest(row.wallet);
-        other != null && other.firstSerial > row.firstSerial;
-        other = other.next) {
-      predecessor = other;
-    }
-    return predecessor;
+  private static int selectTable(int serialCount) {
+    return Integer.SIZE - Integer.numberOfLeadingZeros((serialCount - 1) / MIN_BITMAP_BITS);
   }
 
-  private void setSuccessor(
-      @Nullable AllowanceRow predecessor, long wallet, @Nullable AllowanceRow successor) {
-    if (predecessor != null) {
-      predecessor.next = successor;
-    } else if (successor != null) {
-      getPartition(wallet).put(wallet, successor);
-    } else {
-      getPartition(wallet).remove(wallet);
-    }
-  }
-
-  private Long2ObjectOpenHashMap<AllowanceRow> getPartition(long wallet) {
-    return newestByWallet.get((int) (HashCommon.mix(wallet) >>> (Long.SIZE - PARTITION_BITS)));
+  private static byte[] createUsageKey(AllowanceRow row) {
+    return Table.USAGE.createKey(row.wallet, row.getLastSerial());
   }
 }

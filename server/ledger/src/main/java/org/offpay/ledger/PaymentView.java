@@ -36,7 +36,11 @@ final class PaymentView {
   }
 
   PaymentView moveTo(int index) {
-    offset = index * Decision.PAYMENT_LENGTH;
+    return moveToOffset(index * Decision.PAYMENT_LENGTH);
+  }
+
+  PaymentView moveToOffset(int paymentOffset) {
+    offset = paymentOffset;
     return this;
   }
 

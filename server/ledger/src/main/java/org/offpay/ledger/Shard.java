@@ -90,24 +90,25 @@ final class Shard {
   private final RowStore rows;
   final ShardClock clock;
   final ExpiryHold expiryHold;
-  private final WalletRequests requests;
+  final WalletRequests requests;
   private final WalletKeys keys;
-  final LiveAllowances live;
+  final ResidentState resident;
   private final FraudEvidence evidence;
   private final ExternalTransactions transactions;
   final Reimbursements reimbursements;
   final OpenWrites openWrites;
   private long snapshotEpoch;
 
-  Shard(ShardRow stored, RowStore rows, Archive archive) {
+  Shard(ShardRow stored, RowStore rows, Archive archive, ResidentState resident) {
     this.rows = rows;
+    this.resident = resident;
     number = stored.shard();
     format = new ShardFormat(rows);
     snapshotEpoch = stored.snapshotEpoch();
     clock = new ShardClock(stored, rows);
     expiryHold = new ExpiryHold(rows, clock);
     restore = new RestoreState(rows);
-    wallets = new Wallets(rows, format, restore);
+    wallets = new Wallets(rows, resident.accounts, format, restore);
     devices = new Devices(rows, wallets);
     clock.holdExpiryUntil(restore.getPoint().graceEndMillis());
     openWrites = new OpenWrites(rows, format, clock, restore);
@@ -116,7 +117,7 @@ final class Shard {
     keys = new WalletKeys(rows, format, clock, wallets, requests, devices, openWrites);
     feed = new Feed(rows, format, archive, stored.feed());
     transfers = new Transfers(number, format, clock, wallets, stored.transfers());
-    live = LiveAllowances.load(rows);
+    LiveAllowances live = resident.allowances;
     allowances = new Allowances(rows, clock, wallets, feed, live, restore);
     deniedAllowances = new DeniedAllowances(rows, format, clock, wallets, live, allowances);
     wallets.setProfileListener(deniedAllowances::onProfileChange);
@@ -171,12 +172,13 @@ final class Shard {
     allowances.runMaintenanceStep();
     deniedAllowances.runMaintenanceStep();
     feed.truncate();
+    resident.flushExcess();
     return new EntryResult(replies, decisions);
   }
 
   /** Writes the state that lives in memory to the rows. */
   void flush() {
-    live.flush(rows);
+    resident.flushOldest(Integer.MAX_VALUE);
     clock.flush(rows);
     new ShardRow(
             number,
@@ -239,7 +241,7 @@ final class Shard {
         feed.getPositions().toCursor(feedState.endPosition()),
         settlement.getPaymentCount(),
         transfers.getCreditCount(),
-        live.getCount(),
+        resident.allowances.getCount(),
         transfers.getOutboxAgeMillis());
   }
 

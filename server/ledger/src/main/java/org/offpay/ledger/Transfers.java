@@ -1,5 +1,6 @@
 package org.offpay.ledger;
 
+import static org.offpay.ledger.RecordTable.PREFETCH_COUNT;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -134,6 +135,10 @@ final class Transfers {
     Limits.requireRange("destination_shard", batch.destinationShard(), shard, shard);
     if (batch.sequence() == appliedSequences[sourceShard] + 1) {
       for (int index = 0; index < batch.payees().length; index++) {
+        if (index % PREFETCH_COUNT == 0) {
+          wallets.prefetchAccounts(
+              batch.payees(), index, Math.min(index + PREFETCH_COUNT, batch.payees().length));
+        }
         long amount = batch.amounts()[index];
         long countedAmount = format.isAtLeast(EntryFormat.V4) ? amount : 0;
         wallets.updateAccount(

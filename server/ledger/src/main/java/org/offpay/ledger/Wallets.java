@@ -17,6 +17,7 @@ import org.offpay.protocol.WalletId;
 /** The profile and account rows of a shard's wallets. */
 final class Wallets {
   private final RowStore rows;
+  private final Accounts accounts;
   private final ShardFormat format;
   private final RestoreState restore;
   private BiConsumer<WalletId, WalletProfile> profileListener = (wallet, profile) -> {};
@@ -26,8 +27,9 @@ final class Wallets {
 
   private record CachedProfile(WalletId wallet, WalletProfile profile) {}
 
-  Wallets(RowStore rows, ShardFormat format, RestoreState restore) {
+  Wallets(RowStore rows, Accounts accounts, ShardFormat format, RestoreState restore) {
     this.rows = rows;
+    this.accounts = accounts;
     this.format = format;
     this.restore = restore;
   }
@@ -129,14 +131,18 @@ final class Wallets {
   }
 
   Account getAccount(WalletId wallet) {
-    byte[] row = rows.get(Table.ACCOUNT.createKey(wallet.value()));
-    return row == null ? Account.EMPTY : AccountCodec.decode(row);
+    return accounts.get(wallet.value());
+  }
+
+  /** Loads the accounts of up to {@link RecordTable#PREFETCH_COUNT} wallets into the CPU's cache. */
+  void prefetchAccounts(long[] wallets, int fromIndex, int toIndex) {
+    accounts.getTable().prefetchWallets(wallets, fromIndex, toIndex);
   }
 
   /** Applies {@code change}, which may refuse, and returns the account as it was before. */
   Account updateAccount(WalletId wallet, UnaryOperator<Account> change) {
     Account previous = getAccount(wallet);
-    rows.put(Table.ACCOUNT.createKey(wallet.value()), AccountCodec.encode(change.apply(previous)));
+    accounts.put(wallet.value(), change.apply(previous));
     return previous;
   }
 }

@@ -149,15 +149,14 @@ class AllowancesTest {
     Random random = new Random(seed);
     Collections.shuffle(serials.subList(random.nextInt(serialCount), serialCount), random);
     Set<Long> expectedDecided = new HashSet<>();
-    AllowanceRow row = new AllowanceRow(terms);
+    AllowanceRow row = new LiveAllowances(newShard.store, new TableMemory(0)).add(terms);
     for (long serial :
         serials.subList(0, random.nextBoolean() ? serialCount : random.nextInt(serialCount))) {
       row.decide(serial, 1);
       expectedDecided.add(serial);
     }
 
-    AllowanceRow restored = new AllowanceRow(terms);
-    restored.decodeUsage(row.encodeUsage());
+    AllowanceRow restored = AllowanceRow.createReleased(terms, row.encodeUsage());
 
     assertThat(serials)
         .allMatch(serial -> restored.isDecided(serial) == expectedDecided.contains(serial));

@@ -91,7 +91,7 @@ final class SimulatedGroup {
   void injectFault() {
     int index = random.nextInt(replicas.size());
     Replica replica = replicas.get(index);
-    replica.ledger.flushAllowances(1);
+    replica.ledger.flushOldestRows(1);
     switch (random.nextInt(3)) {
       case 0 ->
           snapshots.add(

@@ -1,0 +1,112 @@
+package org.offpay.ledger;
+
+import static org.offpay.ledger.RecordTable.NO_ADDRESS;
+
+import java.nio.ByteBuffer;
+import org.offpay.ledger.store.RowStore;
+
+/**
+ * A shard's accounts. They are resident: outside the heap, and written behind. Once their memory is
+ * exhausted, further accounts are read from and written to the store, so their number is unlimited.
+ * Replicas may differ in which accounts are resident, but not in the rows of a cut.
+ */
+final class Accounts {
+  private static final int BALANCE_OFFSET = 16;
+  private static final int DEPOSIT_TOTAL_OFFSET = 24;
+  private static final int WITHDRAWAL_TOTAL_OFFSET = 32;
+  private static final int NEXT_SERIAL_OFFSET = 40;
+  private static final int RETIRED_SERIAL_OFFSET = 48;
+  private static final int TRANSFER_TOTAL_OFFSET = 56;
+  private static final int RECORD_BYTES = 64;
+
+  private final RowStore rows;
+  private final TableMemory memory;
+  private final RecordTable table;
+
+  /**
+   * Whether every account is resident. It never turns true again, because {@link
+   * RowStore#writeDeferred} must not follow a {@link RowStore#put} of the same key.
+   */
+  private boolean isComplete = true;
+
+  Accounts(RowStore rows, TableMemory memory) {
+    this.rows = rows;
+    this.memory = memory;
+    table = new RecordTable(memory, RECORD_BYTES, this::writeRow);
+  }
+
+  /** Reads as many accounts of the store as fit. */
+  void load() {
+    rows.scan(
+        Table.ACCOUNT.createKey(),
+        Table.ACCOUNT.createEndKey(),
+        (key, value) -> {
+          int address = tryAddRecord(Table.getField(key, 0));
+          if (address != NO_ADDRESS) {
+            writeRecord(address, AccountCodec.decode(value));
+          }
+          return isComplete;
+        });
+  }
+
+  Account get(long wallet) {
+    int address = table.findFirst(wallet);
+    if (address != NO_ADDRESS) {
+      return readRecord(address);
+    }
+    byte[] row = isComplete ? null : rows.get(Table.ACCOUNT.createKey(wallet));
+    return row == null ? Account.EMPTY : AccountCodec.decode(row);
+  }
+
+  void put(long wallet, Account account) {
+    int address = table.findFirst(wallet);
+    if (address == NO_ADDRESS) {
+      address = tryAddRecord(wallet);
+    }
+    if (address == NO_ADDRESS) {
+      rows.put(Table.ACCOUNT.createKey(wallet), AccountCodec.encode(account));
+    } else {
+      writeRecord(address, account);
+      table.markDirty(address);
+    }
+  }
+
+  RecordTable getTable() {
+    return table;
+  }
+
+  private int tryAddRecord(long wallet) {
+    isComplete = isComplete && memory.getFreeBytes() > 0;
+    return isComplete ? table.addRecord(wallet) : NO_ADDRESS;
+  }
+
+  private Account readRecord(int address) {
+    ByteBuffer page = table.getPage(address);
+    int offset = table.getOffset(address);
+    return new Account(
+        page.getLong(offset + BALANCE_OFFSET),
+        page.getLong(offset + DEPOSIT_TOTAL_OFFSET),
+        page.getLong(offset + WITHDRAWAL_TOTAL_OFFSET),
+        page.getLong(offset + NEXT_SERIAL_OFFSET),
+        page.getLong(offset + RETIRED_SERIAL_OFFSET),
+        page.getLong(offset + TRANSFER_TOTAL_OFFSET));
+  }
+
+  private void writeRecord(int address, Account account) {
+    int offset = table.getOffset(address);
+    table
+        .getPage(address)
+        .putLong(offset + BALANCE_OFFSET, account.balance())
+        .putLong(offset + DEPOSIT_TOTAL_OFFSET, account.depositTotal())
+        .putLong(offset + WITHDRAWAL_TOTAL_OFFSET, account.withdrawalTotal())
+        .putLong(offset + NEXT_SERIAL_OFFSET, account.nextSerial())
+        .putLong(offset + RETIRED_SERIAL_OFFSET, account.retiredSerial())
+        .putLong(offset + TRANSFER_TOTAL_OFFSET, account.transferTotal());
+  }
+
+  private void writeRow(int address) {
+    rows.writeDeferred(
+        Table.ACCOUNT.createKey(table.getWallet(address)),
+        AccountCodec.encode(readRecord(address)));
+  }
+}
