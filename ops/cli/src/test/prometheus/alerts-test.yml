@@ -19,6 +19,9 @@ tests:
       - { series: 'offpay_gateway_upload_duration_seconds_bucket{le="0.25"}', values: 0+100x10 }
       - { series: 'offpay_gateway_upload_duration_seconds_bucket{le="0.5"}', values: 0+100x10 }
       - { series: 'offpay_gateway_upload_duration_seconds_bucket{le="+Inf"}', values: 0+100x10 }
+      - { series: 'offpay_node_table_used_bytes{table="allowances"}', values: 79+0x10 }
+      - { series: 'offpay_node_table_limit_bytes{table="allowances"}', values: 100+0x10 }
+      - { series: 'offpay_node_allowance_refusals_total', values: 3+0x10 }
       - { series: 'offpay_disk_free_bytes', values: 26+0x10 }
       - { series: 'offpay_disk_capacity_bytes', values: 100+0x10 }
       - { series: 'offpay_gateway_key_expiry_timestamp_seconds{kind="signing"}', values: 11000000+0x10 }
@@ -53,6 +56,9 @@ tests:
       - { series: 'offpay_shard_damaged_files{shard="2"}', values: 1+0x10 }
       - { series: 'offpay_shard_repairs_total{shard="2"}', values: 0 1+0x9 }
       - { series: 'offpay_document_repairs_total', values: 0 1+0x9 }
+      - { series: 'offpay_node_table_used_bytes{table="allowances"}', values: 81+0x10 }
+      - { series: 'offpay_node_table_limit_bytes{table="allowances"}', values: 100+0x10 }
+      - { series: 'offpay_node_allowance_refusals_total', values: 3+1x10 }
       - { series: 'offpay_disk_free_bytes', values: 9+0x10 }
       - { series: 'offpay_disk_capacity_bytes', values: 100+0x10 }
       - { series: 'offpay_gateway_key_expiry_timestamp_seconds{kind="signing"}', values: 10000000+0x10 }
@@ -90,6 +96,8 @@ tests:
           - { labels: '{alertname="OffpayUploadLatencyHigh"}', value: 1 }
           - { labels: '{alertname="OffpayDamageNotRepaired"}', value: 1 }
           - { labels: '{alertname="OffpayDamageRepaired"}', value: 2 }
+          - { labels: '{alertname="OffpayAllowanceMemoryLow"}', value: 1 }
+          - { labels: '{alertname="OffpayAllowancesRefused"}', value: 1 }
           - { labels: '{alertname="OffpayDiskSpaceLow"}', value: 1 }
           - { labels: '{alertname="OffpayDiskAlmostFull"}', value: 1 }
           - { labels: '{alertname="OffpayBackupLagging"}', value: 1 }

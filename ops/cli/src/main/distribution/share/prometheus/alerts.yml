@@ -128,6 +128,19 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has repaired a damaged file. Its disk may be failing."
 
+      - alert: OffpayAllowanceMemoryLow
+        expr: offpay_node_table_used_bytes{table="allowances"} / offpay_node_table_limit_bytes > 0.8
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its memory for live allowances."
+
+      - alert: OffpayAllowancesRefused
+        expr: increase(offpay_node_allowance_refusals_total[5m]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} refuses new allowances, because a node of the shard has no memory for them."
+
       - alert: OffpayDiskSpaceLow
         expr: offpay_disk_free_bytes / offpay_disk_capacity_bytes < 0.25
         for: 5m

@@ -1,6 +1,5 @@
 package org.offpay.ledger;
 
-import org.offpay.ledger.api.command.IssueAllowance;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -16,6 +15,7 @@ import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
 import org.offpay.ledger.api.Reply;
 import org.offpay.ledger.api.command.ApplyTransfer;
+import org.offpay.ledger.api.command.IssueAllowance;
 import org.offpay.ledger.api.query.ListDeniedAllowances;
 import org.offpay.ledger.api.query.ListPayments;
 import org.offpay.ledger.api.query.Query;
@@ -91,7 +91,8 @@ public final class Ledger {
    *
    * @param foundingShardCount the shard count at the cluster's creation, equal on all replicas
    */
-  public static Ledger open(int shard, int foundingShardCount, RowStore rows, Archive archive, LedgerMemory memory) {
+  public static Ledger open(
+      int shard, int foundingShardCount, RowStore rows, Archive archive, LedgerMemory memory) {
     ShardRow stored = ShardRow.read(rows);
     if (stored == null) {
       stored = ShardRow.createEmpty(shard, Math.max(foundingShardCount, shard + 1));

@@ -180,8 +180,8 @@ final class RecordTable {
   }
 
   /**
-   * Loads the records of up to {@link #PREFETCH_COUNT} wallets into the CPU's cache. These reads are
-   * independent, so their cache misses overlap, which those of consecutive lookups do not.
+   * Loads the records of up to {@link #PREFETCH_COUNT} wallets into the CPU's cache. These reads
+   * are independent, so their cache misses overlap, which those of consecutive lookups do not.
    */
   void prefetchWallets(long[] wallets, int fromIndex, int toIndex) {
     if (count == 0) {

@@ -1,6 +1,7 @@
 package org.offpay.ledger;
 
 import static org.offpay.ledger.RecordTable.PREFETCH_COUNT;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -134,7 +134,9 @@ final class Wallets {
     return accounts.get(wallet.value());
   }
 
-  /** Loads the accounts of up to {@link RecordTable#PREFETCH_COUNT} wallets into the CPU's cache. */
+  /**
+   * Loads the accounts of up to {@link RecordTable#PREFETCH_COUNT} wallets into the CPU's cache.
+   */
   void prefetchAccounts(long[] wallets, int fromIndex, int toIndex) {
     accounts.getTable().prefetchWallets(wallets, fromIndex, toIndex);
   }

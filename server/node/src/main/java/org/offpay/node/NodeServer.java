@@ -27,7 +27,9 @@ import org.offpay.ledgerclient.admin.PacketCopyExport;
 import org.offpay.ledgerclient.document.DocumentWatcher;
 import org.offpay.ledgerclient.document.TopologyAnnouncer;
 import org.offpay.ledgerclient.shard.ShardServer;
+import org.offpay.node.replica.AllowanceLimit;
 import org.offpay.node.replica.BootClock;
+import org.offpay.node.replica.MemoryBudget;
 import org.offpay.node.replica.ReplicaResources;
 import org.offpay.node.replica.ReplicaRestore;
 import org.offpay.node.replica.ShardReplica;
@@ -60,9 +62,14 @@ public final class NodeServer implements AutoCloseable {
    * @param dataDirectory the node's state; created if it is missing
    */
   public static NodeServer start(Path directory, Path dataDirectory) throws IOException {
+    return start(directory, dataDirectory, MemoryBudget.detect());
+  }
+
+  static NodeServer start(Path directory, Path dataDirectory, MemoryBudget budget)
+      throws IOException {
     NodeServer server = new NodeServer();
     try {
-      server.startComponents(directory, dataDirectory);
+      server.startComponents(directory, dataDirectory, budget);
       return server;
     } catch (IOException | RuntimeException e) {
       server.close();
@@ -85,11 +92,12 @@ public final class NodeServer implements AutoCloseable {
     }
   }
 
-  private void startComponents(Path directory, Path dataPath) throws IOException {
+  private void startComponents(Path directory, Path dataPath, MemoryBudget budget)
+      throws IOException {
     NodeConfig config = NodeConfig.read(directory);
     int nodeId = config.nodeId();
     DataDirectory dataDirectory = addComponent(new DataDirectory(dataPath, config));
-    ReplicaResources resources = addComponent(new ReplicaResources());
+    ReplicaResources resources = addComponent(new ReplicaResources(budget));
     WarmUp warmUp =
         addComponent(
             WarmUp.startInBackground(
@@ -142,6 +150,13 @@ public final class NodeServer implements AutoCloseable {
     components.push(clockThread::shutdown);
     clockThread.scheduleWithFixedDelay(
         () -> clock.updateCap(replicas.getLatestTimeMillis()), 1, 1, TimeUnit.SECONDS);
+    AllowanceLimit allowanceLimit = resources.getAllowanceLimit();
+    server.register(Service.FREE_MEMORY, allowanceLimit.createService());
+    clockThread.scheduleWithFixedDelay(
+        () -> allowanceLimit.pollMembers(nodeId, client.getShardClient()),
+        0,
+        AllowanceLimit.POLL_INTERVAL_MILLIS,
+        TimeUnit.MILLISECONDS);
     ShardServer.registerServices(
         server, new ReplicaRouter(nodeId, replicas, () -> topology.getCurrent().version()));
     Path copyDirectory = dataPath.resolve(FileNames.PACKET_COPY_DIRECTORY);
@@ -171,6 +186,7 @@ public final class NodeServer implements AutoCloseable {
     CertificateMetrics.registerGauge(registry, transport.getCredentials());
     client.getDocuments().registerMetrics(registry);
     client.getShardClient().getStageTimers().registerMetrics(registry);
+    resources.registerMetrics(registry);
     NodeMetrics metrics = new NodeMetrics(registry, replicas, dataPath);
     topology.addListener(current -> metrics.updateShards(current, nodeId));
     addComponent(

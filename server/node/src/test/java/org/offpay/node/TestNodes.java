@@ -40,6 +40,7 @@ import org.offpay.ledgerclient.shard.NodeStatus;
 import org.offpay.ledgerclient.shard.PaymentSource;
 import org.offpay.ledgerclient.shard.ReplicaRole;
 import org.offpay.localcluster.network.PortAllocator;
+import org.offpay.node.replica.MemoryBudget;
 import org.offpay.node.warmup.SyntheticPayer;
 import org.offpay.protocol.WalletId;
 import org.offpay.testsupport.TestAuthority;
@@ -55,6 +56,7 @@ final class TestNodes implements AutoCloseable {
 
   final LedgerClient gateway;
   final LedgerClient operator;
+  final Map<Integer, MemoryBudget> memoryBudgets = new ConcurrentHashMap<>();
   private final Path directory;
   private final String clusterId = UUID.randomUUID().toString();
   private final PortAllocator ports = new PortAllocator();
@@ -112,7 +114,11 @@ final class TestNodes implements AutoCloseable {
             nodeId -> {
               try {
                 servers.put(
-                    nodeId, NodeServer.start(getDirectory(nodeId), getDataDirectory(nodeId)));
+                    nodeId,
+                    NodeServer.start(
+                        getDirectory(nodeId),
+                        getDataDirectory(nodeId),
+                        memoryBudgets.getOrDefault(nodeId, MemoryBudget.detect())));
               } catch (IOException e) {
                 throw new UncheckedIOException(e);
               }

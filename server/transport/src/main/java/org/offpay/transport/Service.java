@@ -22,7 +22,9 @@ public enum Service {
   /** The second copies of packets that gateways have answered with {@code pending}. */
   PACKET_COPIES(11),
   /** A newer topology for a node that has not reached shard 0 since its start. */
-  TOPOLOGY_OFFER(12);
+  TOPOLOGY_OFFER(12),
+  /** The bytes that a node has left for live allowances. */
+  FREE_MEMORY(14);
 
   private final int number;
 
@@ -38,7 +40,7 @@ public enum Service {
     return switch (this) {
       case SHARD, STATUS, TOPOLOGY -> true;
       case PAYMENTS, VERDICT_CACHE, PACKET_COPIES -> role.isGateway();
-      case RAFT, RECOVERY, TOPOLOGY_OFFER -> role == Role.NODE;
+      case RAFT, RECOVERY, TOPOLOGY_OFFER, FREE_MEMORY -> role == Role.NODE;
       case BALANCES, LEGACY_BALANCES -> role != Role.NODE;
       case ADMINISTRATION -> role == Role.OPERATOR;
     };

@@ -30,6 +30,8 @@ public enum RefusalCode {
   INVALID_ENROLMENT_CODE,
   /** The write is undecided, because the wallet's quota of stored refusals is exhausted. */
   REFUSAL_QUOTA_EXCEEDED,
+  /** The write is undecided, because a node has no memory for it. Never stored. */
+  CAPACITY_EXCEEDED,
   /** The write is undecided, because it may depend on one that a restore lost. */
   WRITE_OPEN,
   /** The feed position is after a record that a restore lost. */

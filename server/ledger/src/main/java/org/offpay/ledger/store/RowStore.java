@@ -14,8 +14,9 @@ public interface RowStore extends RowReader {
 
   /**
    * Writes a row that only a later cut or a restored store has to return, and deletes it if {@code
-   * value} is null. A flush calls this for every changed allowance and account, in no order, so it must be
-   * cheap. The last write of a key wins. No key goes through both this and {@link #put} while the store is open.
+   * value} is null. A flush calls this for every changed allowance and account, in no order, so it
+   * must be cheap. The last write of a key wins. No key goes through both this and {@link #put}
+   * while the store is open.
    */
   void writeDeferred(byte[] key, byte @Nullable [] value);
 

@@ -14,6 +14,7 @@ import org.offpay.consensus.ReplicaUnavailableException;
 import org.offpay.consensus.ReplicatedStateMachine;
 import org.offpay.ledger.EntryResult;
 import org.offpay.ledger.Ledger;
+import org.offpay.ledger.LedgerMemory;
 import org.offpay.ledger.LogEntryEncoder;
 import org.offpay.ledger.api.query.ShardState;
 import org.offpay.node.proposal.ProposedEntry;
@@ -31,13 +32,14 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
   private static final Logger LOGGER = LoggerFactory.getLogger(LedgerStateMachine.class);
 
   /** A step holds the ledger's lock for about a millisecond. */
-  private static final int FLUSH_STEP_ALLOWANCES = 4096;
+  private static final int FLUSH_STEP_ROWS = 4096;
 
   private static final long FLUSH_STEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
   private final int shard;
   private final int foundingShardCount;
   private final DatabaseEnvironment environment;
+  private final LedgerMemory memory;
   private final Path storeDirectory;
   private final StoreLimits storeLimits;
   private final Proposer proposer;
@@ -56,6 +58,7 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
       int shard,
       int foundingShardCount,
       DatabaseEnvironment environment,
+      LedgerMemory memory,
       Path storeDirectory,
       Proposer proposer,
       TimeLowerBound timeLowerBound,
@@ -66,6 +69,7 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
     this.shard = shard;
     this.foundingShardCount = foundingShardCount;
     this.environment = environment;
+    this.memory = memory;
     this.storeDirectory = storeDirectory;
     this.proposer = proposer;
     openLedger(ShardStore.createEmpty(environment, storeLimits, storeDirectory));
@@ -140,10 +144,10 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
   @Override
   public void prepareSnapshot() {
     try {
-      // Ends early if payments change allowances faster than this writes them.
+      // Ends early if the log changes rows faster than this writes them.
       int previousCount = Integer.MAX_VALUE;
       int remainingCount;
-      while ((remainingCount = ledger.flushAllowances(FLUSH_STEP_ALLOWANCES)) > 0
+      while ((remainingCount = ledger.flushOldestRows(FLUSH_STEP_ROWS)) > 0
           && remainingCount < previousCount) {
         previousCount = remainingCount;
         LockSupport.parkNanos(FLUSH_STEP_INTERVAL_NANOS);
@@ -160,7 +164,7 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
 
   @Override
   public void loadSnapshot(Path directory) throws IOException {
-    store.close();
+    close();
     openLedger(ShardStore.restoreSnapshot(environment, storeLimits, storeDirectory, directory));
   }
 
@@ -204,12 +208,13 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
 
   private void openLedger(ShardStore openedStore) {
     store = openedStore;
-    ledger = Ledger.open(shard, foundingShardCount, store.getRows(), store.getArchive());
+    ledger = Ledger.open(shard, foundingShardCount, store.getRows(), store.getArchive(), memory);
     state = ledger.getState();
   }
 
   @Override
   public void close() {
     store.close();
+    ledger.releaseMemory();
   }
 }

@@ -3,6 +3,7 @@ package org.offpay.node.replica;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -40,6 +41,8 @@ import org.offpay.ledger.api.ShardRequest;
 import org.offpay.ledger.api.command.AdvanceClock;
 import org.offpay.ledger.api.command.Command;
 import org.offpay.ledger.api.command.CutSnapshot;
+import org.offpay.ledger.api.command.IssueAllowance;
+import org.offpay.ledger.api.command.IssueCappedAllowance;
 import org.offpay.ledger.api.query.GetDocument;
 import org.offpay.ledger.api.query.Query;
 import org.offpay.ledger.api.query.ReadShard;
@@ -100,6 +103,7 @@ public final class ShardReplica implements AutoCloseable {
   private final TransferSender transferSender;
   private final RepairCounters repairCounters;
   private final ReplicaBackup backup;
+  private volatile List<Integer> memberIds;
 
   /** Starts the replica. Its recovery and the load of its snapshot continue in the background. */
   public ShardReplica(
@@ -115,6 +119,7 @@ public final class ShardReplica implements AutoCloseable {
     this.shard = shard;
     this.resources = resources;
     this.shardClient = shardClient;
+    memberIds = topology.getShard(shard).replicas();
     repairCounters = host.getRepairCounters(shard);
     paymentLimit = new AdmissionLimit("the unanswered payments of shard " + shard, 32 << 20);
     commandLimit = new AdmissionLimit("the unanswered commands of shard " + shard, 32 << 20);
@@ -127,6 +132,7 @@ public final class ShardReplica implements AutoCloseable {
             shard,
             topology.foundingShardCount(),
             resources.databaseEnvironment,
+            resources.ledgerMemory,
             directory.getStoreDirectory(),
             proposer,
             timeLowerBound,
@@ -231,6 +237,7 @@ public final class ShardReplica implements AutoCloseable {
 
   /** Makes the group converge to the replicas and the preferred leader in {@code topology}. */
   public void updateTopology(Topology topology) {
+    memberIds = topology.getShard(shard).replicas();
     group.setDesiredMembership(createMembership(topology.getShard(shard)));
   }
 
@@ -408,7 +415,27 @@ public final class ShardReplica implements AutoCloseable {
   private CompletableFuture<Reply> submitCommand(Command<?> command, byte[] encoded) {
     requireLeader();
     requireEntryFormat(command);
-    return proposer.submitCommand(command, encoded);
+    Command<?> uncapped = command instanceof IssueCappedAllowance capped ? capped.issue() : command;
+    return uncapped instanceof IssueAllowance issue
+        ? submitWithinLimit(issue, () -> proposer.submitCommand(command, encoded))
+        : proposer.submitCommand(command, encoded);
+  }
+
+  /** A retry gets its stored answer even at the limit, because its money may be in escrow. */
+  private CompletableFuture<Reply> submitWithinLimit(
+      IssueAllowance issue, Supplier<CompletableFuture<Reply>> proposal) {
+    AllowanceLimit limit = resources.allowanceLimit;
+    Optional<String> fullNode = limit.findFullNode(memberIds);
+    if (fullNode.isEmpty()) {
+      return proposal.get();
+    }
+    return readLedger(ledger -> ledger.isSequenceUsed(issue), resources.queryExecutor)
+        .thenCompose(
+            isRetry ->
+                isRetry
+                    ? proposal.get()
+                    : CompletableFuture.completedFuture(
+                        limit.refuseAllowance(shard, fullNode.get())));
   }
 
   private CompletableFuture<Reply> recordBacklog(ReportBacklog report) {

@@ -8,6 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.offpay.cluster.monitoring.StageTimers;
+import org.offpay.ledger.LedgerMemory;
 import org.offpay.ledger.LogEntryEncoder;
 import org.offpay.node.proposal.Proposer;
 import org.offpay.storage.StoreLimits;
@@ -23,6 +24,7 @@ class LedgerStateMachineTest {
                 0,
                 1,
                 environment,
+                new LedgerMemory(1 << 20, 1 << 20),
                 directory.resolve("store"),
                 new Proposer(Runnable::run, new StageTimers()),
                 new TimeLowerBound(),

@@ -24,6 +24,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.offpay.cluster.monitoring.StageTimers;
 import org.offpay.ledger.EntryResult;
+import org.offpay.ledger.LedgerMemory;
 import org.offpay.ledger.LogEntryEncoder;
 import org.offpay.ledger.api.Decision;
 import org.offpay.ledger.api.Reply;
@@ -250,6 +251,7 @@ class TransferSenderTest {
           shard,
           2,
           environment,
+          new LedgerMemory(1 << 20, 1 << 20),
           directory.resolve("store-" + shard),
           new Proposer(Runnable::run, new StageTimers()),
           new TimeLowerBound(),

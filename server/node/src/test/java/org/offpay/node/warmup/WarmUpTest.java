@@ -10,11 +10,12 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.offpay.cluster.tls.Identity;
+import org.offpay.node.replica.MemoryBudget;
 import org.offpay.node.replica.ReplicaResources;
 import org.offpay.testsupport.TestAuthority;
 
 class WarmUpTest {
-  private final ReplicaResources resources = new ReplicaResources();
+  private final ReplicaResources resources = new ReplicaResources(MemoryBudget.detect());
   @TempDir Path credentials;
   @TempDir Path directory;
 

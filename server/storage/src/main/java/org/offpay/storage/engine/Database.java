@@ -272,12 +272,12 @@ public final class Database implements AutoCloseable {
       runNative(
           "scan rows",
           () -> {
-            // An audit or a sweep reads a whole table once, which must not fill the block cache.
+            // A start or a sweep reads a whole table once, which must not fill the block cache.
             try (Slice upperBound = new Slice(toKey);
                 ReadOptions options =
                     new ReadOptions()
                         .setSnapshot(snapshot)
-                        .setFillCache(snapshot == null && fromKey.length > 0)
+                        .setFillCache(snapshot == null && fromKey.length > 1)
                         .setIterateUpperBound(upperBound);
                 RocksIterator iterator = database.newIterator(handle, options)) {
               watchdog.startRead();

@@ -18,7 +18,7 @@ import org.rocksdb.RocksDB;
 
 /** The RocksDB options and the block cache that all stores of a node share. Close it after them. */
 public final class DatabaseEnvironment implements AutoCloseable {
-  private static final long BLOCK_CACHE_BYTES = 256L << 20;
+  private static final long DEFAULT_BLOCK_CACHE_BYTES = 256L << 20;
   private static final int BLOOM_BITS_PER_KEY = 10;
 
   /**
@@ -41,7 +41,7 @@ public final class DatabaseEnvironment implements AutoCloseable {
   }
 
   private final ReadWatchdog readWatchdog = new ReadWatchdog(System::nanoTime);
-  private final LRUCache blockCache = new LRUCache(BLOCK_CACHE_BYTES);
+  private final LRUCache blockCache;
   private final BloomFilter bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
   private final DBOptions databaseOptions =
       new DBOptions()
@@ -59,6 +59,11 @@ public final class DatabaseEnvironment implements AutoCloseable {
       new EnumMap<>(ColumnFamily.class);
 
   public DatabaseEnvironment() {
+    this(DEFAULT_BLOCK_CACHE_BYTES);
+  }
+
+  public DatabaseEnvironment(long blockCacheBytes) {
+    blockCache = new LRUCache(blockCacheBytes);
     for (ColumnFamily table : ColumnFamily.values()) {
       tableOptions.put(table, createTableOptions(table));
     }

@@ -59,6 +59,7 @@ class EveryPortTest {
           Map.entry(Service.PAYMENTS, Set.of(Role.GATEWAY)),
           Map.entry(Service.STATUS, Set.of(Role.values())),
           Map.entry(Service.TOPOLOGY_OFFER, Set.of(Role.NODE)),
+          Map.entry(Service.FREE_MEMORY, Set.of(Role.NODE)),
           Map.entry(Service.RAFT, Set.of(Role.NODE)),
           Map.entry(Service.RECOVERY, Set.of(Role.NODE)),
           Map.entry(Service.VERDICT_CACHE, Set.of(Role.GATEWAY)),
