@@ -34,7 +34,8 @@ class ResidentStateTest {
     for (int index = 0; index < allowances.size(); index++) {
       AllowanceTerms terms = allowances.get(index);
       WalletId payee = allowances.get((index + 7) % allowances.size()).wallet();
-      assertThat(shard.settle(TestPayment.of(terms, terms.serialCount() - 1, payee, 5)).outcome())
+      assertThat(
+              shard.settle(TestPayment.create(terms, terms.serialCount() - 1, payee, 5)).outcome())
           .isEqualTo(Outcome.SETTLED);
     }
     shard.call(new SealOutbox(0));
@@ -63,7 +64,7 @@ class ResidentStateTest {
   @Test
   void isCoveredByLiveAllowance_otherIdKeyOrSerialOrReleased_isFalse() {
     AllowanceTerms terms = shard.issueAllowance(shard.createWallet(100), 100);
-    byte[] payment = TestPayment.of(terms, 0, terms.wallet(), 5).bytes();
+    byte[] payment = TestPayment.create(terms, 0, terms.wallet(), 5).bytes();
 
     assertThat(isCovered(payment)).isTrue();
     for (int offset :
