@@ -38,6 +38,10 @@ public final class JraftThreads {
   static {
     // By default the pool that sends heartbeats keeps one thread for each core.
     System.getProperties().putIfAbsent("jraft.rpc.closure.threadpool.size.min", "1");
+    // It also rejects tasks beyond 100 threads, and a lost one stalls its follower's replication.
+    // Each follower has a bounded number of them at a time.
+    System.getProperties()
+        .putIfAbsent("jraft.rpc.closure.threadpool.size.max", Integer.toString(Short.MAX_VALUE));
   }
 
   private JraftThreads() {}

@@ -9,6 +9,7 @@ import com.alipay.sofa.jraft.util.timer.Timer;
 import com.alipay.sofa.jraft.util.timer.TimerTask;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -67,9 +68,8 @@ public final class JraftTimerFactory extends DefaultRaftTimerFactory {
             () -> {
               try {
                 task.run();
-              } catch (OutOfMemoryError e) {
-                // No thread could be created for the heartbeat, which would have scheduled the
-                // next.
+              } catch (OutOfMemoryError | RejectedExecutionException e) {
+                // The heartbeat got no thread, and would have scheduled the next.
                 schedule(task, intervalMillis, TimeUnit.MILLISECONDS);
               }
             };
