@@ -34,7 +34,7 @@ import org.offpay.ledgerclient.shard.NodeStatus;
  * leaves, so redundancy never drops. Repeating an interrupted operation completes it.
  */
 public final class ShardMover {
-  private static final Duration STEP_TIMEOUT = Duration.ofMinutes(30);
+  private static final Duration STALLED_STEP_TIMEOUT = Duration.ofMinutes(30);
   private static final Duration BLOCKED_STEP_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(15);
   private static final long COMMAND_TIMEOUT_MILLIS = 60_000;
@@ -268,13 +268,15 @@ public final class ShardMover {
   /** Publishes the placement of one shard, and waits until its Raft group has those members. */
   private void applyStep(Shard shard) throws IOException {
     publishShard(shard);
-    waitForStep(shard.id(), ShardStatus::findMembershipProblem);
+    waitForStep(shard.id(), ShardStatus::findMoveProblem);
   }
 
-  /** Waits long for a catch-up, but fails soon if the shard lacks a leader or its new node. */
+  /**
+   * Waits while a catch-up progresses, but fails soon if the shard lacks a leader or its new node.
+   */
   private void waitForStep(int shardId, Function<ShardStatus, Optional<String>> findProblem) {
-    Polling.waitForValue(
-        STEP_TIMEOUT,
+    Polling.waitWhileProgressing(
+        STALLED_STEP_TIMEOUT,
         () ->
             Polling.waitForValue(
                 BLOCKED_STEP_TIMEOUT,

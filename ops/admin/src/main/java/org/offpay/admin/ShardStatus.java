@@ -91,6 +91,19 @@ public record ShardStatus(
         : describeProblem("moving from nodes " + memberIds.get() + " to " + placement.replicas());
   }
 
+  /** As {@link #findMembershipProblem}, with the progress of the replicas that are joining. */
+  Optional<String> findMoveProblem() {
+    List<Integer> memberIds =
+        findLeader().map(ReplicaStatus::memberIds).orElse(placement.replicas());
+    return findMembershipProblem()
+        .map(
+            problem ->
+                placement.replicas().stream()
+                    .filter(nodeId -> !memberIds.contains(nodeId))
+                    .flatMap(nodeId -> findReplicaProblem(nodeId, 0).stream())
+                    .reduce(problem, (first, second) -> first + "; " + second));
+  }
+
   /** Returns whether neither the placement nor a report shows a member beside {@code nodeId}. */
   boolean isSoleMember(int nodeId) {
     List<Integer> placedIds = placement.replicas();

@@ -27,7 +27,7 @@ final class AdminService implements ServiceHandler, AutoCloseable {
   private final HostedReplicas replicas;
   private final PacketCopyExport packetCopies;
   private final AdmissionLimit limit =
-      new AdmissionLimit("the unanswered administration calls", 64 << 10);
+      new AdmissionLimit("the unanswered administration calls", 128 << 10);
   private final ExecutorService executor =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("administration", true));
 

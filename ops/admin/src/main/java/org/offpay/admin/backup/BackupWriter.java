@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -36,6 +38,8 @@ import org.offpay.ledgerclient.admin.BackupListing;
 import org.offpay.ledgerclient.admin.NodeAdminClient;
 import org.offpay.ledgerclient.shard.NodeStatus;
 import org.offpay.storage.SnapshotVerifier;
+import org.offpay.transport.BulkDownload;
+import org.offpay.transport.BulkDownload.RemoteFile;
 import org.offpay.transport.Futures;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -253,10 +257,22 @@ public final class BackupWriter {
   private List<BackupFile> downloadShard(int shardId, long epoch) throws IOException {
     Path directory = BackupManifest.getShardDirectory(outputDirectory, shardId);
     List<BackupFile> files = new ArrayList<>();
-    for (BackupListing.Entry entry :
-        sources.get(shardId).listBackupFiles(shardId, epoch).join().files()) {
-      downloadFile(shardId, epoch, entry, BackupManifest.resolveFile(directory, entry.name()));
-      files.add(BackupFile.readFile(directory, entry.name()));
+    NodeAdminClient source = sources.get(shardId);
+    List<RemoteFile> remoteFiles =
+        source.listBackupFiles(shardId, epoch).join().files().stream()
+            .map(entry -> new RemoteFile(entry.name(), entry.sizeBytes()))
+            .toList();
+    try (BulkDownload download =
+        new BulkDownload(
+            remoteFiles,
+            NodeAdminClient.MAX_CHUNK_BYTES,
+            (name, offset) ->
+                source.readBackupFile(shardId, epoch, name, offset).thenApply(ByteBuffer::wrap),
+            /* cancellation= */ new CompletableFuture<>())) {
+      for (RemoteFile file : remoteFiles) {
+        receiveFile(download, file.sizeBytes(), BackupManifest.resolveFile(directory, file.name()));
+        files.add(BackupFile.readFile(directory, file.name()));
+      }
     }
     try {
       SnapshotVerifier.verifySnapshot(directory);
@@ -270,21 +286,14 @@ public final class BackupWriter {
     return files;
   }
 
-  private void downloadFile(int shardId, long epoch, BackupListing.Entry entry, Path file)
+  private static void receiveFile(BulkDownload download, long sizeBytes, Path file)
       throws IOException {
     Path directory = requireNonNull(file.getParent());
     DurableFiles.createDirectories(directory);
     try (OutputStream output = Files.newOutputStream(file)) {
-      long offset = 0;
-      while (offset < entry.sizeBytes()) {
-        byte[] chunk =
-            sources.get(shardId).readBackupFile(shardId, epoch, entry.name(), offset).join();
-        if (chunk.length == 0) {
-          throw new IOException(
-              file + " ended after " + offset + " of " + entry.sizeBytes() + " bytes");
-        }
-        output.write(chunk);
-        offset += chunk.length;
+      long receivedBytes = download.readNextFile(Channels.newChannel(output)::write);
+      if (receivedBytes != sizeBytes) {
+        throw new IOException(file + " has " + receivedBytes + " of " + sizeBytes + " bytes");
       }
     }
     DurableFiles.sync(file);

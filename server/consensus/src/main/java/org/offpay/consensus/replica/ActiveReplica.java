@@ -296,9 +296,9 @@ final class ActiveReplica<P extends Proposal> {
   }
 
   private String describeProblem(Optional<Slowness> slowness) {
-    String downloadProblem = storage.getSnapshots().getDownloadProblem();
-    if (!downloadProblem.isEmpty() && !isCaughtUp()) {
-      return downloadProblem;
+    String downloadState = storage.getSnapshots().getDownloadState();
+    if (!downloadState.isEmpty() && !isCaughtUp()) {
+      return downloadState;
     }
     VoteStore votes = storage.getVotes();
     if (!votes.hasReachedFloor()) {

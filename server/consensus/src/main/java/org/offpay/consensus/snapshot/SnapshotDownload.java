@@ -8,8 +8,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiPredicate;
@@ -23,6 +23,8 @@ import org.offpay.io.CorruptStorageException;
 import org.offpay.io.DurableFiles;
 import org.offpay.io.FileChecksum;
 import org.offpay.io.FileIo;
+import org.offpay.transport.BulkDownload;
+import org.offpay.transport.BulkDownload.RemoteFile;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,7 +34,6 @@ import org.slf4j.LoggerFactory;
  */
 final class SnapshotDownload {
   private static final Logger logger = LoggerFactory.getLogger(SnapshotDownload.class);
-  private static final int MAX_OUTSTANDING_CHUNKS = 4;
   private static final long REQUEST_TIMEOUT_MILLIS = 10_000;
 
   /** One large fsync would delay the log writes of every group on the disk. */
@@ -72,6 +73,7 @@ final class SnapshotDownload {
     FileStore volume = Files.getFileStore(filesDirectory);
     try (SpaceReservation reservation = new SpaceReservation(volume)) {
       reserveSpace(reservation, volume, filesDirectory, manifest);
+      List<SnapshotFile> missingFiles = new ArrayList<>();
       for (SnapshotFile file : manifest.files().values()) {
         Path target = filesDirectory.resolve(file.name());
         Files.createDirectories(requireNonNull(target.getParent()));
@@ -81,17 +83,10 @@ final class SnapshotDownload {
         if (linkLocalFile(file, target, isLocalFileUsable)) {
           verifiedFiles.setLevel(file, Level.CONTENT);
         } else {
-          long checksum = transferFile(file, target);
-          reservation.recordWrite(file.sizeBytes());
-          // A file with checksums inside it is read back only once, for those.
-          if (checksum == file.checksum() && store.getFormat().isVerifiedOnRead(file.name())) {
-            verifyContent(file, filesDirectory, verifiedFiles);
-          } else {
-            verifyReceivedFile(file, filesDirectory, () -> file.verifyIn(filesDirectory));
-            verifiedFiles.setLevel(file, Level.CHECKSUM);
-          }
+          missingFiles.add(file);
         }
       }
+      transferFiles(missingFiles, filesDirectory, verifiedFiles, reservation);
     } catch (IOException e) {
       // Other writers may have filled the volume, and the replica needs space to restart.
       FileUtils.deleteQuietly(requireNonNull(filesDirectory.getParent()).toFile());
@@ -146,7 +141,7 @@ final class SnapshotDownload {
             .sum();
     long freeBytes = volume.getUsableSpace();
     if (reservation.tryReserve(missingBytes, freeBytes)) {
-      store.setDownloadProblem("");
+      store.setDownloadState("");
       return;
     }
     long reservedBytes = reservation.getVolumeReservedBytes();
@@ -157,10 +152,10 @@ final class SnapshotDownload {
     String problem =
         "the download of snapshot %d needs %d more bytes, but its volume has %d free, of which other downloads need %d"
             .formatted(snapshotIndex, missingBytes, freeBytes, reservedBytes);
-    if (store.getDownloadProblem().isEmpty()) {
+    if (store.getDownloadState().isEmpty()) {
       logger.warn("Cannot write to {}: {}", filesDirectory, problem);
     }
-    store.setDownloadProblem(problem);
+    store.setDownloadState(problem);
     throw new CompletionException(new IOException(problem));
   }
 
@@ -203,29 +198,54 @@ final class SnapshotDownload {
     }
   }
 
-  /** Returns the checksum of the received bytes. */
-  private long transferFile(SnapshotFile file, Path target) throws IOException {
-    FileChecksum checksum = new FileChecksum();
-    Queue<CompletableFuture<ByteBuffer>> chunks = new ArrayDeque<>();
-    long requestedBytes = 0;
-    long writtenBytes = 0;
-    try (FileChannel output = FileIo.openOrCreate(target)) {
-      while (requestedBytes < file.sizeBytes() || !chunks.isEmpty()) {
-        if (requestedBytes < file.sizeBytes() && chunks.size() < MAX_OUTSTANDING_CHUNKS) {
-          chunks.add(sendRequest(MessageType.READ_CHUNK, file.name(), requestedBytes));
-          requestedBytes += SnapshotRequest.CHUNK_BYTES;
-          continue;
-        }
-        ByteBuffer chunk = awaitResponse(chunks.remove());
-        checksum.addBytes(chunk);
-        writtenBytes = FileIo.writeFully(output, writtenBytes, chunk);
-        if (writtenBytes % SYNC_INTERVAL_BYTES == 0) {
-          output.force(false);
+  private void transferFiles(
+      List<SnapshotFile> files,
+      Path filesDirectory,
+      VerifiedFiles verifiedFiles,
+      SpaceReservation reservation)
+      throws IOException {
+    long totalBytes = files.stream().mapToLong(SnapshotFile::sizeBytes).sum();
+    try (BulkDownload download =
+        new BulkDownload(
+            files.stream().map(file -> new RemoteFile(file.name(), file.sizeBytes())).toList(),
+            SnapshotRequest.CHUNK_BYTES,
+            (name, offset) -> sendRequest(MessageType.READ_CHUNK, name, offset),
+            cancellation)) {
+      for (SnapshotFile file : files) {
+        long checksum = receiveFile(download, filesDirectory.resolve(file.name()), totalBytes);
+        reservation.recordWrite(file.sizeBytes());
+        // A file with checksums inside it is read back only once, for those.
+        if (checksum == file.checksum() && store.getFormat().isVerifiedOnRead(file.name())) {
+          verifyContent(file, filesDirectory, verifiedFiles);
+        } else {
+          verifyReceivedFile(file, filesDirectory, () -> file.verifyIn(filesDirectory));
+          verifiedFiles.setLevel(file, Level.CHECKSUM);
         }
       }
+    } finally {
+      store.setDownloadState("");
+    }
+  }
+
+  /** Returns the checksum of the received bytes. */
+  private long receiveFile(BulkDownload download, Path target, long totalBytes) throws IOException {
+    FileChecksum checksum = new FileChecksum();
+    long startBytes = transferredBytes;
+    try (FileChannel output = FileIo.openOrCreate(target)) {
+      download.readNextFile(
+          chunk -> {
+            checksum.addBytes(chunk);
+            long writtenBytes = FileIo.writeFully(output, transferredBytes - startBytes, chunk);
+            transferredBytes = startBytes + writtenBytes;
+            if (writtenBytes % SYNC_INTERVAL_BYTES == 0) {
+              output.force(false);
+            }
+            store.setDownloadState(
+                "it is catching up, and has downloaded %d of %d bytes of snapshot %d"
+                    .formatted(transferredBytes, totalBytes, snapshotIndex));
+          });
       output.force(true);
     }
-    transferredBytes += writtenBytes;
     return checksum.getValue();
   }
 

@@ -52,7 +52,7 @@ public final class SnapshotStore {
   private final List<StoredSnapshot> references = new ArrayList<>();
   private final Map<Long, Lease> leasesByIndex = new HashMap<>();
   private volatile @Nullable StoredSnapshot latest;
-  private volatile String downloadProblem = "";
+  private volatile String downloadState = "";
 
   /** The parity files are in a sibling of {@code directory}. */
   public SnapshotStore(
@@ -101,13 +101,13 @@ public final class SnapshotStore {
     }
   }
 
-  /** Returns why the latest download could not start, for operators; otherwise empty. */
-  public String getDownloadProblem() {
-    return downloadProblem;
+  /** Returns a download's progress, or why the latest could not start; otherwise empty. */
+  public String getDownloadState() {
+    return downloadState;
   }
 
-  void setDownloadProblem(String problem) {
-    downloadProblem = problem;
+  void setDownloadState(String state) {
+    downloadState = state;
   }
 
   ParityStore getParities() {
@@ -231,7 +231,7 @@ public final class SnapshotStore {
     Manifest manifest = new Manifest(lastEntryId, members, files);
     publishSnapshot(filesDirectory, manifest);
     parities.deleteObsoleteFiles(manifest);
-    downloadProblem = "";
+    downloadState = "";
   }
 
   private SnapshotFile verifyNewFile(

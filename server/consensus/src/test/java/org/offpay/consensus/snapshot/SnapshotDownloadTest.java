@@ -84,7 +84,7 @@ class SnapshotDownloadTest {
     assertThat(downloadSnapshot()).isFalse();
 
     assertThat(directory.resolve("target")).isEmptyDirectory();
-    assertThat(target.getDownloadProblem()).contains("needs " + ((1L << 60) + 1) + " more bytes");
+    assertThat(target.getDownloadState()).contains("needs " + ((1L << 60) + 1) + " more bytes");
   }
 
   @Test
