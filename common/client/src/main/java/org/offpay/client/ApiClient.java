@@ -83,7 +83,9 @@ public final class ApiClient implements Closeable {
       int firstIndex = nextIndex;
       HedgedCall<R> hedged =
           new HedgedCall<>(
-              offset -> new HttpAttempt<>(http, gateways.get(wrapIndex(firstIndex + offset)), call),
+              (offset, siblings) ->
+                  new HttpAttempt<>(
+                      http, gateways.get(wrapIndex(firstIndex + offset)), call, siblings),
               gateways.size());
       try {
         R result = hedged.execute();

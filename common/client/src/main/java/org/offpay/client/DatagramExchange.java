@@ -34,6 +34,9 @@ public final class DatagramExchange {
   /** The timeout before a round trip is measured, and the silence after which HTTPS starts. */
   public static final long FIRST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  private static final long PROBE_DELAY_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(RetrySchedule.PROBE_DELAY_MILLIS);
+
   /** Covers the spread of a busy gateway's response times. */
   private static final long MIN_TIMEOUT_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
@@ -80,6 +83,9 @@ public final class DatagramExchange {
     }
   }
 
+  /** A repetition of the first datagram to another gateway, which counts as no attempt or loss. */
+  private record Probe(Slot slot, int gatewayIndex, long sentAtNanos) {}
+
   private final Cipher cipher;
   private final DatagramToken token;
   private final int gatewayCount;
@@ -92,6 +98,9 @@ public final class DatagramExchange {
   /** The gateways that have failed a datagram, and get no further first transmissions. */
   private final BitSet avoidedGateways = new BitSet();
 
+  private final BitSet responsiveGateways = new BitSet();
+
+  private @Nullable Probe probe;
   private int gatewayIndex;
   private int window = MAX_UNANSWERED_COUNT;
   private long windowReducedAtNanos = Long.MIN_VALUE;
@@ -167,7 +176,7 @@ public final class DatagramExchange {
         return new Transmission(slot.gatewayIndex, slot.datagram);
       }
     }
-    return null;
+    return getProbeDelayNanos(nowNanos) <= 0 ? sendProbe(nowNanos) : null;
   }
 
   /**
@@ -175,7 +184,7 @@ public final class DatagramExchange {
    * is 0 if the exchange is over: all is answered, or the rest has failed or is out of time.
    */
   public long getWaitNanos(long nowNanos) {
-    long waitNanos = Long.MAX_VALUE;
+    long waitNanos = Math.max(1, getProbeDelayNanos(nowNanos));
     for (Slot slot : listInWindow()) {
       long delayNanos = getDelayNanos(slot, nowNanos);
       if (delayNanos > 0) {
@@ -227,6 +236,14 @@ public final class DatagramExchange {
     } catch (MalformedMessageException e) {
       return null;
     }
+    if (probe != null
+        && probe.slot() == slot
+        && probe.gatewayIndex() == sourceIndex
+        && slot.attemptCount == 1) {
+      slot.gatewayIndex = sourceIndex;
+      slot.sentAtNanos = probe.sentAtNanos();
+    }
+    responsiveGateways.set(sourceIndex);
     if (slot.isUnambiguous && slot.gatewayIndex == sourceIndex) {
       roundTripNanos =
           Math.max(roundTripNanos, Math.min(MAX_ROUND_TRIP_NANOS, nowNanos - slot.sentAtNanos));
@@ -255,6 +272,36 @@ public final class DatagramExchange {
     return new Answer(slot.packetIndexes, response, newTokens);
   }
 
+  /** Returns {@link Long#MAX_VALUE} if no probe is to be sent. */
+  private long getProbeDelayNanos(long nowNanos) {
+    if (probe != null
+        || isStopped
+        || hasAnswer()
+        || unanswered.isEmpty()
+        || unreachableGateways.cardinality() >= gatewayCount - 1) {
+      return Long.MAX_VALUE;
+    }
+    Slot first = unanswered.get(0);
+    return first.attemptCount == 1
+        ? PROBE_DELAY_NANOS - (nowNanos - first.sentAtNanos)
+        : Long.MAX_VALUE;
+  }
+
+  private Transmission sendProbe(long nowNanos) {
+    Slot first = unanswered.get(0);
+    int index = findNextGateway(first.gatewayIndex);
+    probe = new Probe(first, index, nowNanos);
+    first.triedGateways.set(index);
+    return new Transmission(index, first.datagram);
+  }
+
+  private int findNextGateway(int index) {
+    int nextIndex = unreachableGateways.nextClearBit(index + 1);
+    return nextIndex < gatewayCount
+        ? nextIndex
+        : unreachableGateways.nextClearBit(0) % gatewayCount;
+  }
+
   private int selectDestination(Slot slot, long nowNanos) {
     if (slot.attemptCount == 0) {
       return avoidedGateways.get(slot.gatewayIndex) ? gatewayIndex : slot.gatewayIndex;
@@ -272,7 +319,9 @@ public final class DatagramExchange {
 
   /** The datagrams that were in flight together reduce the window once. */
   private void handleTimeout(Slot slot, long nowNanos) {
-    if (slot.sentAtNanos >= windowReducedAtNanos) {
+    // One gateway's silence, while another answers, is no sign of congestion.
+    boolean isGatewaySilent = hasAnswer() && !responsiveGateways.get(slot.gatewayIndex);
+    if (!isGatewaySilent && slot.sentAtNanos >= windowReducedAtNanos) {
       windowReducedAtNanos = nowNanos;
       window = Math.max(1, window / 2);
     }
@@ -285,9 +334,7 @@ public final class DatagramExchange {
   private void avoidGateway(int index) {
     avoidedGateways.set(index);
     if (gatewayIndex == index) {
-      int nextIndex = unreachableGateways.nextClearBit(index + 1);
-      gatewayIndex =
-          nextIndex < gatewayCount ? nextIndex : unreachableGateways.nextClearBit(0) % gatewayCount;
+      gatewayIndex = findNextGateway(index);
     }
   }
 

@@ -7,32 +7,35 @@ import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.CompletionService;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntFunction;
+import java.util.function.BiFunction;
 import org.offpay.api.ApiException;
 
 /**
  * Sends a call to one gateway and, while that is silent, to further ones beside it. The first
- * result or final refusal ends it. A paused gateway thus costs about a second, and a slow link
- * keeps its whole timeout.
+ * result or final refusal ends it. A silent gateway thus costs at most about a second, and a slow
+ * link keeps its whole timeout.
  */
 final class HedgedCall<R> {
   private static final long DEADLINE_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  private final IntFunction<HttpAttempt<R>> createAttempt;
+  private final BiFunction<Integer, List<HttpAttempt<R>>, HttpAttempt<R>> createAttempt;
   private final int maxAttemptCount;
   private final CompletionService<R> completions =
       new ExecutorCompletionService<>(ClientThreads.EXECUTOR);
-  private final List<HttpAttempt<R>> attempts = new ArrayList<>();
+  private final List<HttpAttempt<R>> attempts = new CopyOnWriteArrayList<>();
   private final List<Future<R>> results = new ArrayList<>();
   private final IdentityHashMap<Future<R>, Integer> indexesByResult = new IdentityHashMap<>();
   private int finishedIndex;
 
-  /** {@code createAttempt} gets the number of earlier attempts. */
-  HedgedCall(IntFunction<HttpAttempt<R>> createAttempt, int maxAttemptCount) {
+  /** {@code createAttempt} gets the number of earlier attempts, and a view of all attempts. */
+  HedgedCall(
+      BiFunction<Integer, List<HttpAttempt<R>>, HttpAttempt<R>> createAttempt,
+      int maxAttemptCount) {
     this.createAttempt = createAttempt;
     this.maxAttemptCount = maxAttemptCount;
   }
@@ -130,7 +133,7 @@ final class HedgedCall<R> {
   }
 
   private void startAttempt() {
-    HttpAttempt<R> attempt = createAttempt.apply(attempts.size());
+    HttpAttempt<R> attempt = createAttempt.apply(attempts.size(), attempts);
     attempts.add(attempt);
     Future<R> result = completions.submit(attempt::send);
     indexesByResult.put(result, results.size());

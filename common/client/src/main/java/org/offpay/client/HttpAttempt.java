@@ -2,11 +2,15 @@ package org.offpay.client;
 
 import java.io.IOException;
 import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
 import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.security.cert.CertificateException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLHandshakeException;
 import okhttp3.Call;
@@ -31,7 +35,17 @@ final class HttpAttempt<R> extends EventListener {
   /** A working gateway answers an upload within this time. */
   private static final long MAX_RESPONSE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  private static final long TURN_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  /** The steps of an attempt, in order. Those after the first cost the gateway work. */
+  private enum Step {
+    CONNECT,
+    HANDSHAKE,
+    REQUEST
+  }
+
   private final URI gateway;
+  private final List<HttpAttempt<R>> siblings;
   private final ApiCall<R> call;
   private final Call httpCall;
   private final long startNanos = System.nanoTime();
@@ -39,11 +53,17 @@ final class HttpAttempt<R> extends EventListener {
 
   private volatile long progressNanos = startNanos;
   private volatile long receivedLength;
-  private volatile boolean isConnected;
+  private volatile long connectNanos;
+  private volatile Step step = Step.CONNECT;
+  private volatile boolean isFinished;
   private volatile boolean hasTimedOut;
 
-  /** {@code http} must take its event listener from the request's tag. */
-  HttpAttempt(OkHttpClient http, URI gateway, ApiCall<R> call) {
+  /**
+   * @param http must take its event listener from the request's tag
+   * @param siblings a thread-safe view of all attempts of the call
+   */
+  HttpAttempt(OkHttpClient http, URI gateway, ApiCall<R> call, List<HttpAttempt<R>> siblings) {
+    this.siblings = siblings;
     this.gateway = gateway;
     this.call = call;
     timeoutNanos =
@@ -73,6 +93,8 @@ final class HttpAttempt<R> extends EventListener {
     } catch (IOException e) {
       throw describeFailure(
           hasTimedOut ? new SocketTimeoutException("the response is too slow") : e);
+    } finally {
+      isFinished = true;
     }
   }
 
@@ -91,27 +113,59 @@ final class HttpAttempt<R> extends EventListener {
 
   /** Returns whether the gateway has the request, and its own time to answer has not passed. */
   boolean expectsResponse(long nowNanos) {
-    return isConnected && nowNanos - progressNanos < MAX_RESPONSE_NANOS;
+    return step == Step.REQUEST && nowNanos - progressNanos < MAX_RESPONSE_NANOS;
   }
 
   /** Returns how much longer the gateway may stay silent before another is tried beside it. */
   long getHedgeDelayNanos(int attemptCount, long nowNanos) {
     long delayMillis =
-        isConnected
+        step == Step.REQUEST
             ? RetrySchedule.computeHedgeDelayMillis(call, attemptCount)
             : RetrySchedule.computeHedgeDelayMillis(attemptCount);
-    return TimeUnit.MILLISECONDS.toNanos(delayMillis) - (nowNanos - progressNanos);
+    // A handshake takes up to two of the round trips that connecting has shown.
+    long roundTripsNanos = step == Step.HANDSHAKE ? 2 * connectNanos : 0;
+    return TimeUnit.MILLISECONDS.toNanos(delayMillis)
+        + roundTripsNanos
+        - (nowNanos - progressNanos);
+  }
+
+  @Override
+  public void connectStart(Call unused, InetSocketAddress address, Proxy proxy) {
+    progressNanos = System.nanoTime();
   }
 
   @Override
   public void secureConnectStart(Call unused) {
-    progressNanos = System.nanoTime();
+    connectNanos = System.nanoTime() - progressNanos;
+    startStep(Step.HANDSHAKE);
   }
 
   @Override
   public void connectionAcquired(Call unused, Connection connection) {
+    startStep(Step.REQUEST);
+  }
+
+  /**
+   * Waits while another attempt has reached {@code next} and is not overdue. On a slow link, where
+   * each first attempt is silent for a while, the second thus costs only a TCP connection.
+   */
+  private void startStep(Step next) {
     progressNanos = System.nanoTime();
-    isConnected = true;
+    while (!httpCall.isCanceled() && hasSiblingAt(next)) {
+      LockSupport.parkNanos(TURN_POLL_NANOS);
+      progressNanos = System.nanoTime();
+    }
+    step = next;
+  }
+
+  private boolean hasSiblingAt(Step minStep) {
+    return siblings.stream()
+        .anyMatch(
+            other ->
+                other != this
+                    && !other.isFinished
+                    && other.step.compareTo(minStep) >= 0
+                    && other.getHedgeDelayNanos(1, System.nanoTime()) > 0);
   }
 
   /** OkHttp throws unchecked exceptions on some malformed headers, such as a huge Retry-After. */
@@ -143,7 +197,8 @@ final class HttpAttempt<R> extends EventListener {
             + gateway
             + (isUntrusted ? " has an untrusted TLS certificate: " : ": ")
             + cause.getMessage();
-    IOException failure = isConnected ? new IOException(message) : new ConnectException(message);
+    IOException failure =
+        step == Step.REQUEST ? new IOException(message) : new ConnectException(message);
     failure.initCause(cause);
     return failure;
   }

@@ -14,6 +14,12 @@ public final class RetrySchedule {
   private static final long FIRST_BACKOFF_MILLIS = 100;
   private static final long MAX_BACKOFF_MILLIS = 2_000;
 
+  /**
+   * How long the first gateway may be silent before a probe goes to the next, as in RFC 8305. A
+   * request has one probe, a connection or a datagram, so probes cannot multiply an overload.
+   */
+  public static final long PROBE_DELAY_MILLIS = 300;
+
   private static final long FIRST_HEDGE_DELAY_MILLIS = 1_000;
   private static final int MAX_HEDGE_DOUBLINGS = 4;
 
@@ -40,7 +46,7 @@ public final class RetrySchedule {
    * @param attemptCount the attempts that have started together, at least 1
    */
   public static long computeHedgeDelayMillis(int attemptCount) {
-    return FIRST_HEDGE_DELAY_MILLIS << Math.min(attemptCount - 1, MAX_HEDGE_DOUBLINGS);
+    return attemptCount == 1 ? PROBE_DELAY_MILLIS : computeDoubledDelayMillis(attemptCount - 1);
   }
 
   /**
@@ -48,10 +54,14 @@ public final class RetrySchedule {
    * expensive, so it is not repeated then.
    */
   public static long computeHedgeDelayMillis(ApiCall<?> call, int attemptCount) {
-    long delayMillis = computeHedgeDelayMillis(attemptCount);
+    long delayMillis = computeDoubledDelayMillis(attemptCount);
     return call.target().startsWith("/v1/bank/")
         ? Integer.MAX_VALUE
         : delayMillis + Math.max(0, call.body().length - SMALL_BODY_LENGTH) / SLOW_BYTES_PER_MILLI;
+  }
+
+  private static long computeDoubledDelayMillis(int attemptCount) {
+    return FIRST_HEDGE_DELAY_MILLIS << Math.min(attemptCount - 1, MAX_HEDGE_DOUBLINGS);
   }
 
   /** Records attempts that ran beside the one whose failure is recorded next. */

@@ -41,6 +41,51 @@ class DatagramExchangeTest {
   private record Arrival(long nanos, int gatewayIndex, byte[] bytes) {}
 
   @Test
+  void pollTransmission_firstGatewaySilent_probesOnceAndMovesTheWholeWindow() {
+    DatagramExchange exchange = createExchange(60);
+    pollAll(exchange, 0);
+    assertThat(exchange.getWaitNanos(0)).isEqualTo(MILLISECONDS.toNanos(300));
+
+    List<Transmission> probes = pollAll(exchange, MILLISECONDS.toNanos(300));
+    assertThat(probes).extracting(Transmission::gatewayIndex).containsExactly(1);
+    exchange.acceptDatagram(answerDatagram(probes.get(0), null, 0), 1, MILLISECONDS.toNanos(400));
+
+    assertThat(pollAll(exchange, MILLISECONDS.toNanos(400)))
+        .extracting(Transmission::gatewayIndex)
+        .hasSize(10)
+        .containsOnly(1);
+  }
+
+  @Test
+  void pollTransmission_slowLink_addsOnlyTheProbe() {
+    DatagramExchange exchange = createExchange(30);
+    List<Transmission> sent = pollAll(exchange, 0);
+    assertThat(pollAll(exchange, MILLISECONDS.toNanos(300))).hasSize(1);
+
+    for (Transmission next : sent) {
+      assertThat(pollAll(exchange, MILLISECONDS.toNanos(800))).isEmpty();
+      exchange.acceptDatagram(answerDatagram(next, null, 0), 0, MILLISECONDS.toNanos(800));
+    }
+
+    assertThat(exchange.getWaitNanos(MILLISECONDS.toNanos(800))).isZero();
+    assertThat(exchange.getGatewayIndex()).isZero();
+  }
+
+  @Test
+  void pollTransmission_probeIsAnsweredAsInProgress_repeatsToTheProbedGateway() {
+    DatagramExchange exchange = createExchange(1);
+    pollAll(exchange, 0);
+    Transmission probe = pollAll(exchange, MILLISECONDS.toNanos(300)).get(0);
+
+    exchange.acceptDatagram(
+        answerDatagram(probe, Undecided.RETRY, 0), 1, MILLISECONDS.toNanos(900));
+
+    assertThat(pollAll(exchange, MILLISECONDS.toNanos(900)))
+        .extracting(Transmission::gatewayIndex)
+        .containsExactly(1);
+  }
+
+  @Test
   void exchange_lostRepeatedReorderedAndTruncatedAnswers_givesEachPacketItsVerdictOnce() {
     int completeCount = 0;
     for (int run = 0; run < 300; run++) {
@@ -108,8 +153,8 @@ class DatagramExchangeTest {
       waitNanos = exchange.getWaitNanos(nowNanos);
     }
 
-    assertThat(timesMillis).containsExactly(0L, 1_000L, 3_000L, 7_000L);
-    assertThat(sent).extracting(Transmission::gatewayIndex).containsExactly(0, 1, 2, 0);
+    assertThat(timesMillis).containsExactly(0L, 300L, 1_000L, 3_000L, 7_000L);
+    assertThat(sent).extracting(Transmission::gatewayIndex).containsExactly(0, 1, 1, 2, 0);
     assertThat(sent)
         .allSatisfy(next -> assertThat(next.datagram()).isEqualTo(sent.get(0).datagram()));
   }
