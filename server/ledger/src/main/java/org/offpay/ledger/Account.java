@@ -2,6 +2,7 @@ package org.offpay.ledger;
 
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
+import org.offpay.ledger.api.query.SnapshotTotals;
 
 /**
  * A wallet's money and serial counters. Its escrow is in its allowances.
@@ -55,7 +56,7 @@ record Account(
   Account deposit(long amount) {
     return new Account(
             balance,
-            Math.addExact(depositTotal, amount),
+            SnapshotTotals.addTurnover(depositTotal, amount),
             withdrawalTotal,
             nextSerial,
             retiredSerial,
@@ -67,7 +68,7 @@ record Account(
     return new Account(
         debit(amount).balance,
         depositTotal,
-        Math.addExact(withdrawalTotal, amount),
+        SnapshotTotals.addTurnover(withdrawalTotal, amount),
         nextSerial,
         retiredSerial,
         transferTotal);

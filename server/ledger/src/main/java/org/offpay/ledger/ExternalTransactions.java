@@ -56,8 +56,7 @@ final class ExternalTransactions {
         amount,
         () -> {
           wallets.getProfile(wallet);
-          CappedTotal deposits =
-              CappedTotal.read(rows, Table.DEPOSIT_TOTAL.createKey(), Limits.MAX_AMOUNT);
+          CappedTotal deposits = readNetDeposits();
           deposits.requireRemaining(amount, "deposits to one shard");
           deposits.add(amount);
           wallets.updateAccount(wallet, account -> account.deposit(amount));
@@ -79,6 +78,10 @@ final class ExternalTransactions {
         () -> {
           wallets.getUnfrozenProfile(wallet);
           wallets.updateAccount(wallet, account -> account.withdraw(amount));
+          if (format.isAtLeast(EntryFormat.V6)) {
+            CappedTotal deposits = readNetDeposits();
+            deposits.add(-Math.min(amount, deposits.total()));
+          }
           feed.append(
               new FeedEvent.Withdrawn(
                   clock.getTimeMillis(), wallet, amount, command.externalReference()));
@@ -168,6 +171,11 @@ final class ExternalTransactions {
               + stored.amount());
     }
     return new ExternalTransaction(kind, amount, stored.timeMillis(), true);
+  }
+
+  /** Over all shards, these totals bound the money in the cluster. */
+  private CappedTotal readNetDeposits() {
+    return CappedTotal.read(rows, Table.DEPOSIT_TOTAL.createKey(), Limits.MAX_AMOUNT);
   }
 
   private AnswerRow getRefusalRow(

@@ -20,6 +20,7 @@ import org.offpay.ledger.api.query.ReadSnapshotCredits;
 import org.offpay.ledger.api.query.ReadSnapshotDigest;
 import org.offpay.ledger.api.query.ReadSnapshotRows;
 import org.offpay.ledger.api.query.SnapshotSummary;
+import org.offpay.ledger.api.query.SnapshotTotals;
 import org.offpay.ledger.store.RowReader;
 import org.offpay.protocol.WalletId;
 
@@ -154,8 +155,8 @@ final class SnapshotQueries {
       Account account = AccountCodec.decode(value);
       accountCount++;
       balance = Math.addExact(balance, account.balance());
-      deposits = Math.addExact(deposits, account.depositTotal());
-      withdrawals = Math.addExact(withdrawals, account.withdrawalTotal());
+      deposits = SnapshotTotals.addTurnover(deposits, account.depositTotal());
+      withdrawals = SnapshotTotals.addTurnover(withdrawals, account.withdrawalTotal());
     }
 
     void addUsage(byte[] value) {

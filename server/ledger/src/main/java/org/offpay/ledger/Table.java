@@ -41,7 +41,7 @@ enum Table {
   PAYEE_COMPENSATION_TOTAL(17),
   /** Name: the cluster {@code Document}. */
   DOCUMENT(18),
-  /** No fields: the sum of deposits, which only enforces their cap. */
+  /** No fields: deposits, less withdrawals since entry format 6. It only enforces their cap. */
   DEPOSIT_TOTAL(19),
   /** No fields: the {@link ShardFormat}, once it is 3 or higher. */
   ENTRY_FORMAT(20),

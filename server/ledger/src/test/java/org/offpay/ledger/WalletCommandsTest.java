@@ -30,6 +30,8 @@ import org.offpay.ledger.api.query.FindExternalTransaction;
 import org.offpay.ledger.api.query.FindRegistration;
 import org.offpay.ledger.api.query.GetDocument;
 import org.offpay.ledger.api.query.ReadWallet;
+import org.offpay.ledger.api.query.SnapshotSummary;
+import org.offpay.ledger.api.query.SnapshotTotals;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.WalletId;
 
@@ -85,6 +87,26 @@ class WalletCommandsTest {
     shard.call(new Deposit(other, Limits.MAX_AMOUNT - 100, "d1"));
 
     shard.assertRefused(new Deposit(wallet, 1, "d2"), RefusalCode.LIMIT_EXCEEDED);
+  }
+
+  @Test
+  void deposit_afterReversedDepositsOfTheWholeCap_isApplied() {
+    // Together they exceed 2^63.
+    for (int index = 0; index < 1_025; index++) {
+      shard.call(new Deposit(other, Limits.MAX_AMOUNT - 100, "mistake-" + index));
+      shard.call(new Withdraw(other, Limits.MAX_AMOUNT - 100, "reversal-" + index));
+    }
+
+    shard.call(new Deposit(wallet, 1, "ordinary"));
+
+    SnapshotSummary summary = new RestoredLedger(shard.ledger).computeSummary();
+    SnapshotTotals totals =
+        new SnapshotTotals(
+            2, summary.balanceTotal(), 0, 0, summary.depositTotal(), summary.withdrawalTotal());
+    assertThat(totals.balanceTotal()).isEqualTo(101);
+    assertThat(totals.isBalanced()).isTrue();
+    shard.assertRefused(
+        new Deposit(other, Limits.MAX_AMOUNT - 100, "excess"), RefusalCode.LIMIT_EXCEEDED);
   }
 
   @Test

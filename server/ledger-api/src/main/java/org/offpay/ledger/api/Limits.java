@@ -11,7 +11,7 @@ public final class Limits {
   public static final int MAX_SHARD_COUNT = 1024;
 
   /**
-   * The largest amount, and the cap on all deposits to one shard together. With {@link
+   * The largest amount, and the cap on one shard's deposits less withdrawals. With {@link
    * #MAX_SHARD_COUNT} shards the money in a cluster still fits in a signed 64-bit integer.
    */
   public static final long MAX_AMOUNT = (1L << 53) - 1;

@@ -40,13 +40,25 @@ public record SnapshotTotals(
         Math.addExact(sum(shards, SnapshotSummary::balanceTotal), inTransit),
         sum(shards, SnapshotSummary::escrowTotal),
         inTransit,
-        sum(shards, SnapshotSummary::depositTotal),
-        sum(shards, SnapshotSummary::withdrawalTotal));
+        sumTurnover(shards, SnapshotSummary::depositTotal),
+        sumTurnover(shards, SnapshotSummary::withdrawalTotal));
   }
 
   /** Returns whether balances plus escrow equal deposits minus withdrawals. */
   public boolean isBalanced() {
-    return Math.addExact(balanceTotal, escrowTotal) == depositTotal - withdrawalTotal;
+    return Math.addExact(balanceTotal, escrowTotal) == addTurnover(depositTotal, -withdrawalTotal);
+  }
+
+  /**
+   * Adds modulo 2^63: the money held is capped, but the totals of deposits and withdrawals are not.
+   */
+  public static long addTurnover(long total, long amount) {
+    return (total + amount) & Long.MAX_VALUE;
+  }
+
+  private static long sumTurnover(
+      List<SnapshotSummary> shards, ToLongFunction<SnapshotSummary> field) {
+    return shards.stream().mapToLong(field).reduce(0, SnapshotTotals::addTurnover);
   }
 
   private static long sum(List<SnapshotSummary> shards, ToLongFunction<SnapshotSummary> field) {
