@@ -104,7 +104,8 @@ final class EnrolmentCodesCommand extends BankApiCommand {
             new ReferenceFormat(),
             bank.getCurrency(),
             bank.getCurrency()::parseAmount);
-    ImportFileCheck<String> check = new ImportFileCheck<>(file, this::printNotice);
+    ImportFileCheck<String> check =
+        new ImportFileCheck<>(file, /* allowsSharedReferences= */ false, this::printNotice);
     check.checkRows();
     if (check.getErrorCount() > 0) {
       throw new IllegalArgumentException(

@@ -49,6 +49,12 @@ abstract class ImportCommand<T> extends BankApiCommand {
   private @Nullable String expectedTotal;
 
   @Option(
+      names = "--shared-references",
+      description =
+          "Let rows of different wallets have the same reference, such as a batch's name.")
+  private boolean allowsSharedReferences;
+
+  @Option(
       names = "--dry-run",
       description = "Check each row against the ledger and report the result, but change nothing.")
   private boolean isDryRun;
@@ -72,7 +78,8 @@ abstract class ImportCommand<T> extends BankApiCommand {
     Long controlTotal = expectedTotal == null ? null : amountParser.applyAsLong(expectedTotal);
     ImportFile<T> importFile =
         new ImportFile<>(input, padding.getRule(), format, currency, amountParser);
-    ImportFileCheck<T> check = new ImportFileCheck<>(importFile, this::printNotice);
+    ImportFileCheck<T> check =
+        new ImportFileCheck<>(importFile, allowsSharedReferences, this::printNotice);
     check.checkRows();
     check.checkTotal(controlTotal, currency);
     check.checkColumns(this::isIgnored);

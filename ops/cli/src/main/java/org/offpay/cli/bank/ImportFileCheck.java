@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
@@ -30,22 +32,33 @@ final class ImportFileCheck<T> {
   private static final Pattern AMOUNT_SHAPE =
       Pattern.compile("(?!\\d+\\.\\d\\d?\\.)\\D{0,5}\\d[\\d.,'’\\h]*+\\D{0,4}");
 
+  private static final int MAX_LISTED_TOTAL_COUNT = 10;
+
   private final ImportFile<T> file;
+  private final boolean allowsSharedReferences;
   private final Consumer<String> errorPrinter;
   private final Long2LongOpenHashMap linesByKeyDigest = new Long2LongOpenHashMap();
+  private final Long2LongOpenHashMap linesByReferenceDigest = new Long2LongOpenHashMap();
+  private final LongSet sharedReferenceDigests = new LongOpenHashSet();
   private final Set<String> unknownColumns = new LinkedHashSet<>();
   private final RowAmounts amounts = new RowAmounts();
   private long rowCount;
   private long errorCount;
 
-  /** 64 bits of a digest stand for the key, so millions of rows take little memory. */
+  /** 64 bits of a digest stand for each text, so millions of rows take little memory. */
   private record KeyedRow<T>(
-      ImportFile.ParsedRow<T> row, long keyDigest, String reference, boolean hasTotalLabel) {}
+      ImportFile.ParsedRow<T> row,
+      long keyDigest,
+      String reference,
+      long referenceDigest,
+      boolean hasTotalLabel) {}
 
   private record KeyedBatch<T>(List<KeyedRow<T>> rows, List<String> unknownColumns) {}
 
-  ImportFileCheck(ImportFile<T> file, Consumer<String> errorPrinter) {
+  ImportFileCheck(
+      ImportFile<T> file, boolean allowsSharedReferences, Consumer<String> errorPrinter) {
     this.file = file;
+    this.allowsSharedReferences = allowsSharedReferences;
     this.errorPrinter = errorPrinter;
   }
 
@@ -70,11 +83,14 @@ final class ImportFileCheck<T> {
   /** A matching control total proves that no row of totals is counted as a credit. */
   void checkTotal(@Nullable Long expectedTotal, Currency currency) {
     if (expectedTotal == null) {
-      for (long lineNumber : amounts.findLinesWithTotals()) {
-        reportError(
-            lineNumber,
-            "the amount is the sum of other rows. If the row is a total, remove it; if not, pass"
-                + " the control total of the file as --expected-total");
+      List<Long> lineNumbers = amounts.findLinesWithTotals();
+      lineNumbers.stream()
+          .limit(MAX_LISTED_TOTAL_COUNT)
+          .forEach(lineNumber -> reportError(lineNumber, "the amount is the sum of other rows"));
+      if (!lineNumbers.isEmpty()) {
+        errorPrinter.accept(
+            "Rows that may be totals: %d. Remove any that is one. To import real rows, pass the control total from the file's source as --expected-total; all rows add up to %s"
+                .formatted(lineNumbers.size(), currency.formatAmount(getTotal())));
       }
     } else if (expectedTotal != getTotal()) {
       reportError(
@@ -135,21 +151,28 @@ final class ImportFileCheck<T> {
 
   private KeyedRow<T> parseRow(CsvRow cells) {
     boolean hasTotalLabel = cells.cells().stream().anyMatch(RowAmounts::isTotalLabel);
-    String reference = cells.getCell(file.getFormat().getReferenceColumn());
     ImportFile.ParsedRow<T> row = file.parseRow(cells);
     T value = row.value();
     if (value == null) {
-      return new KeyedRow<>(row, 0, reference, hasTotalLabel);
+      return new KeyedRow<>(row, 0, "", 0, hasTotalLabel);
     }
-    byte[] key = file.getFormat().describeKey(value).getBytes(UTF_8);
+    String reference = cells.getIdentifier(file.getFormat().getReferenceColumn());
     return new KeyedRow<>(
-        row, ByteBuffer.wrap(Sha256.computeDigest(key)).getLong(), reference, hasTotalLabel);
+        row,
+        computeDigest(file.getFormat().describeKey(value)),
+        reference,
+        computeDigest(reference),
+        hasTotalLabel);
+  }
+
+  private static long computeDigest(String text) {
+    return ByteBuffer.wrap(Sha256.computeDigest(text.getBytes(UTF_8))).getLong();
   }
 
   private void recordRow(KeyedRow<T> keyed) {
     ImportFile.ParsedRow<T> row = keyed.row();
     rowCount++;
-    amounts.addRow(row.lineNumber(), row.amount(), keyed.reference(), keyed.hasTotalLabel());
+    amounts.addRow(row.lineNumber(), row.amount(), keyed.hasTotalLabel());
     T value = row.value();
     if (value == null) {
       reportError(row.lineNumber(), requireNonNull(row.error()));
@@ -160,6 +183,20 @@ final class ImportFileCheck<T> {
       reportError(
           row.lineNumber(),
           file.getFormat().describeKey(value) + " is also on line " + earlierLine);
+    } else if (!allowsSharedReferences) {
+      checkSharedReference(keyed);
+    }
+  }
+
+  /** The ledger applies a reference once for each wallet, so it would accept both rows. */
+  private void checkSharedReference(KeyedRow<T> keyed) {
+    long lineNumber = keyed.row().lineNumber();
+    long earlierLine = linesByReferenceDigest.putIfAbsent(keyed.referenceDigest(), lineNumber);
+    if (earlierLine != 0 && sharedReferenceDigests.add(keyed.referenceDigest())) {
+      reportError(
+          lineNumber,
+          "reference '%s' is also on line %d, for another wallet. If it names a batch and not one transfer, pass --shared-references"
+              .formatted(keyed.reference(), earlierLine));
     }
   }
 

@@ -90,7 +90,7 @@ class CoreBankingTest {
             cluster
                 .runOffpay(
                     "bank import-deposits",
-                    writeFile(validRows + "absent,1,may\n" + wallet.name() + ",7,funding\n"))
+                    writeFile(validRows + "absent,1,april\n" + wallet.name() + ",7,funding\n"))
                 .requireFailure())
         .contains("line 3: not_found", "line 4: reference_conflict");
     assertThat(cluster.readBalance(wallet)).isEqualTo(350);

@@ -57,6 +57,36 @@ class CsvImportTest {
   }
 
   @Test
+  void importDeposits_subtotalLooksLikeARealRow_creditsNothing() throws IOException {
+    registerWallet("round");
+    Path file =
+        writeFile(DEPOSIT_HEADER, "round,10,d-0", "round,20,d-1", "round,30,d-2", "round,70,d-3");
+
+    assertThat(cluster.runOffpay("bank import-deposits", file).requireFailure())
+        .contains("line 4: the amount is the sum", "add up to 130.00 EUR");
+    assertCredited(0);
+  }
+
+  @Test
+  void import_oneReferenceForTwoWallets_needsSharedReferences() throws IOException {
+    registerWallet("first");
+    registerWallet("second");
+    Path deposits = writeFile(DEPOSIT_HEADER, "first,10,UTR-1", "second,11,UTR-1");
+    Path payouts = writeFile(PAYOUT_HEADER, "first,1,UTR-2", "second,2,UTR-2");
+
+    assertThat(
+            cluster
+                .runOffpay("bank import-deposits --expected-total=21", deposits)
+                .requireFailure())
+        .contains("line 3: reference 'UTR-1' is also on line 2");
+    assertCredited(0);
+    cluster.runOffpay("bank import-deposits --shared-references", deposits).requireSuccess();
+    assertThat(cluster.runOffpay("bank import-payouts", payouts).requireFailure())
+        .contains("line 3: reference 'UTR-2' is also on line 2");
+    assertCredited(2_100);
+  }
+
+  @Test
   void importDeposits_foreignCurrency_isRefusedDespiteOptions() throws IOException {
     registerWallet("fx");
     Path file =
@@ -319,7 +349,9 @@ class CsvImportTest {
     Path file = writeFile(DEPOSIT_HEADER.replace(",", ", "), "神, 1, may  ", "\ufa19, 1, may  ");
 
     cluster
-        .runOffpay("bank import-deposits --padded-references=keep --expected-total=2", file)
+        .runOffpay(
+            "bank import-deposits --padded-references=keep --expected-total=2 --shared-references",
+            file)
         .requireSuccess();
 
     assertCredited(200);
