@@ -1,5 +1,6 @@
 """Checks a restored cluster against what clients saw before, by docs/operation/backup.md."""
 
+import contextlib
 import random
 from collections.abc import Callable, Iterable
 from dataclasses import replace
@@ -32,6 +33,7 @@ class RestoreCheck:
         # Phones also keep their tokens, which the restored cluster must accept.
         self._sync_client = operations.sync_client.copy_for_client(self._client)
         self._claimed_copies: list[Copy] = []
+        self._open_requests: list[Request] = []
 
     def _list_settled_copies(self, is_saved: bool) -> list[Copy]:
         copies = [
@@ -84,7 +86,7 @@ class RestoreCheck:
         run_parallel(self._pay_claim, self._claimed_copies[100:])
         fault_tasks.stop()
         self._cluster.wait_until_healthy()
-        self._cluster.run_command("bank", "claims", "pay", "--all")
+        self._apply_open_writes()
         for wallet_id, total in read_totals(self._client, operations).items():
             require_equal(f"the total of wallet {wallet_id}", total, expected_totals[wallet_id])
         for wallet_id, changes in operations.status_changes.items():
@@ -98,6 +100,17 @@ class RestoreCheck:
             f", {len(operations.status_changes)} statuses"
             f" and {len(operations.key_replacements)} replaced keys"
         )
+
+    def _apply_open_writes(self) -> None:
+        """A claim can fund an open request, which only its sender repeats, and the reverse."""
+        while True:
+            with contextlib.suppress(RuntimeError):
+                self._cluster.run_command("bank", "claims", "pay", "--all")
+            requests, self._open_requests = self._open_requests, []
+            self._send_writes(requests)
+            if len(self._open_requests) == len(requests):
+                break
+        self._cluster.run_command("bank", "claims", "pay", "--all")
 
     def _verify_replaced_keys(self) -> None:
         for wallet in self._operations.wallets:
@@ -142,7 +155,9 @@ class RestoreCheck:
 
     def _repeat_writes(self, kind: str) -> None:
         self._send_writes(
-            request
+            request._replace(body=(request.body or {}) | {"repeated": True})
+            if kind == "refund"
+            else request
             for request, record in self._operations.repeatable_writes
             if record.applied and record.kind == kind and record.end_us >= self._saved_until_us
         )
@@ -151,10 +166,14 @@ class RestoreCheck:
         run_parallel(lambda request: self._send_write(request, "write_open"), requests)
 
     def _send_write(self, request: Request, open_code: str) -> None:
-        """An error with open_code leaves the write to 'bank claims pay'."""
+        """An error with open_code leaves the write to _apply_open_writes."""
         for gateway in generate_attempts(request):
             status, response = self._client.send_request(gateway, request)
-            if status == 200 or (isinstance(response, dict) and response.get("code") == open_code):
+            if status == 200:
+                return
+            if isinstance(response, dict) and response.get("code") == open_code:
+                if request.target.endswith(("/deposits", "/withdrawals")):
+                    self._open_requests.append(request)
                 return
             if status not in RETRYABLE_STATUSES:
                 raise RuntimeError(f"{request} got status {status}: {response}")

@@ -108,7 +108,7 @@ public record OpenWriteService(
               if (decision.cancel()) {
                 return cancelWrite(id, entry);
               }
-              return entry.isHeld() && !Boolean.TRUE.equals(decision.overrideHold())
+              return needsApproval(entry) && !Boolean.TRUE.equals(decision.overrideHold())
                   ? completedFuture(describeListedWrite(id.shard(), entry))
                   : repeatWrite(id, entry);
             });
@@ -231,9 +231,20 @@ public record OpenWriteService(
     return approval.thenCompose(done -> refunds.executeRefund(refund, true));
   }
 
+  /**
+   * The sender of a new transaction may have taken {@code write_open} for a failure, and paid
+   * nothing out or returned the money. Only that sender knows whether a restore lost the request.
+   */
+  private static boolean needsApproval(OpenWrite.Entry entry) {
+    return switch (entry.write().kind()) {
+      case DEPOSIT, WITHDRAWAL, COMPENSATION -> true;
+      default -> entry.isHeld();
+    };
+  }
+
   private static OpenWriteDetails describeListedWrite(int shard, OpenWrite.Entry entry) {
     return describeWrite(
-        shard, entry, entry.isHeld() ? State.HELD : State.OPEN, entry.cause().message());
+        shard, entry, needsApproval(entry) ? State.HELD : State.OPEN, entry.cause().message());
   }
 
   private static @Nullable WalletId findWallet(OpenWrite write) {

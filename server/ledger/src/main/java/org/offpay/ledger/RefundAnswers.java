@@ -6,6 +6,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.offpay.ledger.api.Cbor;
 import org.offpay.ledger.api.DeviceRecord;
+import org.offpay.ledger.api.EntryFormat;
 import org.offpay.ledger.api.OpenWrite;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
@@ -34,6 +35,7 @@ final class RefundAnswers {
   static final long MIN_REFUSAL_AGE_MILLIS = TimeUnit.DAYS.toMillis(1);
 
   private final RowStore rows;
+  private final ShardFormat format;
   private final ShardClock clock;
   private final Devices devices;
   private final WalletKeys keys;
@@ -45,6 +47,7 @@ final class RefundAnswers {
 
   RefundAnswers(
       RowStore rows,
+      ShardFormat format,
       ShardClock clock,
       Devices devices,
       WalletKeys keys,
@@ -54,6 +57,7 @@ final class RefundAnswers {
     this.openWrites = openWrites;
     this.restore = restore;
     this.rows = rows;
+    this.format = format;
     this.clock = clock;
     this.devices = devices;
     this.keys = keys;
@@ -141,7 +145,10 @@ final class RefundAnswers {
     return answer.storeAnswer(command, openWrites.runAttempt(write, decision));
   }
 
-  /** A refund under an allowance from after the restore repeats nothing. */
+  /**
+   * A refund under an allowance from after the restore repeats nothing. A new refund waits only for
+   * a lost payment or wallet, and is held, because its sender may have given up on it.
+   */
   private void deferRefusal(RecordRefusal.OfRefundById command, boolean isRepeated) {
     RefundInstruction instruction = command.instruction();
     OpenWrite write = OpenWrite.ofRefund(instruction);
@@ -152,7 +159,14 @@ final class RefundAnswers {
       return;
     }
     if (openWrites.findWrite(write) == null) {
+      boolean isNew = !isRepeated && format.isAtLeast(EntryFormat.V6);
+      if (isNew && (code == RefusalCode.INSUFFICIENT_FUNDS || code == RefusalCode.WALLET_FROZEN)) {
+        return;
+      }
       countOpenRefund(Table.OPEN_REFUND_COUNT, instruction.wallet());
+      if (isNew) {
+        openWrites.holdWrite(write, command.refusal());
+      }
     }
     throw openWrites.openWrite(write, command.refusal());
   }

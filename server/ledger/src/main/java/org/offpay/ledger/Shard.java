@@ -331,7 +331,7 @@ final class Shard {
 
   private void addReimbursementHandlers() {
     RefundAnswers refunds =
-        new RefundAnswers(rows, clock, devices, keys, reimbursements, openWrites, restore);
+        new RefundAnswers(rows, format, clock, devices, keys, reimbursements, openWrites, restore);
     handlers.add(
         Refund.class,
         command -> {

@@ -109,6 +109,27 @@ class OpenWritesTest {
   }
 
   @Test
+  void refuse_newRefundDuringRecovery_isFinalUnlessItsPaymentIsMissing() {
+    shard.call(new ReplaceKey(payee, 0, key));
+    RefundInstruction unfunded = createRefund(1, 0);
+    shard.assertRefused(
+        new RecordRefusal.OfRefundById(unfunded, NO_FUNDS), RefusalCode.INSUFFICIENT_FUNDS);
+    shard.assertRefused(
+        new RecordRefusal.OfRefundById(
+            createRefund(2, 0), new Reply.Refusal(RefusalCode.PAYMENT_NOT_ELIGIBLE, "no record")),
+        RefusalCode.WRITE_OPEN);
+
+    shard.call(new Deposit(payee, 100, "late"));
+
+    shard.assertRefused(
+        new RefundById(unfunded, 10, new byte[RequestId.LENGTH], 0),
+        RefusalCode.INSUFFICIENT_FUNDS);
+    assertThat(shard.call(new ListOpenWrites(new byte[OpenWrite.ID_LENGTH], 10)).entries())
+        .extracting(OpenWrite.Entry::isHeld)
+        .containsExactly(true);
+  }
+
+  @Test
   void refuse_refundUnderAllowanceFromAfterTheRestore_isFinal() {
     shard.call(new ReplaceKey(payee, 0, key));
     long serial = shard.issueAllowance(restored.payer, 10).firstSerial();

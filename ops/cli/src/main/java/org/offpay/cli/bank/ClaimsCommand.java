@@ -1,9 +1,14 @@
 package org.offpay.cli.bank;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.TreeSet;
 import org.offpay.admin.bank.BankSession;
-import org.offpay.api.claim.Claim;
 import org.offpay.api.claim.OpenWriteDetails;
 import org.offpay.cli.common.OutputOption;
 import org.offpay.client.BankCalls;
@@ -108,15 +113,19 @@ final class ClaimsCommand {
   }
 
   static final class Selection {
-    @Parameters(paramLabel = "ID", description = "The id of a listed payment or write.")
-    private String idText = "";
+    @Parameters(
+        paramLabel = "ID",
+        arity = "1..*",
+        description = "Ids of listed payments or writes.")
+    private List<String> idTexts = new ArrayList<>();
 
     @Option(names = "--all", description = "Every open claim and write, except held writes.")
     private boolean selectsAll;
 
     RecoveryRun.Selector createSelector(BankSession bank) throws IOException {
+      Set<String> ids = idTexts.stream().map(id -> id.toLowerCase(Locale.ROOT)).collect(toSet());
       if (!selectsAll) {
-        requireListed(RecoveryItems.readItems(bank));
+        requireListed(ids, RecoveryItems.readItems(bank));
       }
       return () -> {
         RecoveryItems items = RecoveryItems.readItems(bank);
@@ -126,22 +135,23 @@ final class ClaimsCommand {
                     claim ->
                         selectsAll
                             ? RecoveryItems.isOpen(claim)
-                            : claim.paidAtMillis() == null && hasId(claim.paymentId()))
+                            : claim.paidAtMillis() == null
+                                && ids.contains(claim.paymentId().toString()))
                 .toList(),
-            items.writes().stream().filter(write -> selectsAll || hasId(write.id())).toList());
+            items.writes().stream()
+                .filter(write -> selectsAll || ids.contains(write.id()))
+                .toList());
       };
     }
 
-    private void requireListed(RecoveryItems items) {
-      if (items.claims().stream().map(Claim::paymentId).noneMatch(this::hasId)
-          && items.writes().stream().map(OpenWriteDetails::id).noneMatch(this::hasId)) {
+    private static void requireListed(Set<String> ids, RecoveryItems items) {
+      Set<String> unknownIds = new TreeSet<>(ids);
+      items.claims().forEach(claim -> unknownIds.remove(claim.paymentId().toString()));
+      items.writes().forEach(write -> unknownIds.remove(write.id()));
+      if (!unknownIds.isEmpty()) {
         throw new IllegalArgumentException(
-            idText + " is neither a claimed payment nor an open write");
+            unknownIds.iterator().next() + " is neither a claimed payment nor an open write");
       }
-    }
-
-    private boolean hasId(Object id) {
-      return id.toString().equalsIgnoreCase(idText);
     }
   }
 }

@@ -104,7 +104,7 @@ final class RecoveryRun {
     boolean isHeld = write.state() == OpenWriteDetails.State.HELD;
     if (isHeld && !approvesHeldWrites) {
       notices.add(
-          "%s is held: %s. Pay or cancel it by its id."
+          "%s is held: %s. Have its sender repeat it, or pay or cancel it by its id."
               .formatted(describeWrite(write), write.cause()));
       return;
     }

@@ -45,7 +45,8 @@ final class BackupRestoreCommand implements Callable<Integer> {
       The ledger feed continues at cursor %s.
       If the backup predates the first deposit, confirm the currency with 'offpay bank policy --currency'.
       Admit phones, and have the bank's systems repeat their applied requests since that time,
-      in any order. Run 'offpay bank claims pay --all' until nothing is open.""";
+      in any order, and again while they get write_open.
+      Run 'offpay bank claims pay --all' until nothing is open.""";
 
   /** Extends {@code cluster.json}. {@code rootKeyCopiedTo} is the new offline directory. */
   private record Result(

@@ -434,7 +434,7 @@ class RestoredBankTest {
   }
 
   @Test
-  void importDeposits_beforeImportWallets_staysOpenAndIsPaid(@TempDir Path directory)
+  void importDeposits_beforeImportWallets_staysOpenUntilItIsRunAgain(@TempDir Path directory)
       throws IOException {
     Path deposits =
         Files.writeString(
@@ -450,8 +450,35 @@ class RestoredBankTest {
     assertThat(cluster.runOffpay("bank claims writes").requireSuccess())
         .doesNotContain("opening-balance");
     cluster.runOffpay("bank claims pay --all --override-hold").requireSuccess();
+    assertThat(cluster.runOffpay("bank show late").requireSuccess()).doesNotContain("25.00");
+    cluster.runOffpay("bank import-deposits", deposits).requireSuccess();
 
     assertThat(cluster.runOffpay("bank show late").requireSuccess()).contains("25.00");
+    assertThat(cluster.runOffpay("bank claims writes").requireSuccess()).doesNotContain("d-1");
+  }
+
+  @Test
+  void payAll_failedWithdrawalsAreFundedLater_leavesThemToTheirSenderOrAnApproval()
+      throws IOException {
+    SampleWallet wallet = cluster.createFundedWallet(1, 100);
+    List<ApiCall<?>> withdrawals = new ArrayList<>();
+    for (long amount : List.of(1_000L, 2_000L, 4_000L)) {
+      ApiCall<?> call =
+          BankCalls.withdrawFunds(TransactionRequest.of(wallet.id(), amount, "cash-" + amount));
+      assertRefused(ErrorCode.WRITE_OPEN, () -> cluster.callBank(call));
+      withdrawals.add(call);
+    }
+    cluster.callBank(BankCalls.depositFunds(TransactionRequest.of(wallet.id(), 8_000, "salary")));
+
+    cluster.runOffpay("bank claims pay --all --override-hold --cover-shortfall").requireSuccess();
+    List<OpenWriteDetails> held = listHeldWrites(wallet.id());
+    cluster.callBank(BankCalls.decideOpenWrite(held.get(0).id(), false));
+    assertThat(cluster.readBalance(wallet)).isEqualTo(8_100);
+
+    cluster.callBank(withdrawals.get(0));
+    cluster.runOffpay("bank claims pay", held.get(1).id(), held.get(2).id()).requireSuccess();
+    assertThat(cluster.readBalance(wallet)).isEqualTo(1_100);
+    assertThat(listHeldWrites(wallet.id())).isEmpty();
   }
 
   private static void assertLostKeyChangeIsRefused(SampleWallet wallet) {

@@ -70,6 +70,7 @@ class RestoreModelTest {
   @RegisterExtension final TestCluster test = new TestCluster(new LocalClusterOptions(1, 1));
   @TempDir private Path root;
   private final List<RandomHistory> histories = new ArrayList<>();
+  private final List<ApiCall<?>> openCalls = new ArrayList<>();
   private Random random;
   private Random interruptions;
   private ModelBank bank;
@@ -200,7 +201,8 @@ class RestoreModelTest {
   /** The operator pays at any time, even at the bank's expense. */
   private void repeatEverythingOnce(LocalCluster restored) throws Exception {
     List<Callable<?>> actions = new ArrayList<>();
-    bank.listRepeatableCalls().forEach(call -> actions.add(() -> repeatCall(call)));
+    bank.listRepeatableCalls()
+        .forEach(call -> actions.add(() -> repeatCall(call) || openCalls.add(call)));
     histories.forEach(
         history -> history.listPhones().forEach(phone -> actions.add(phone::tryRecover)));
     for (String options : List.of("", "", " --cover-shortfall", " --cover-shortfall")) {
@@ -305,7 +307,7 @@ class RestoreModelTest {
    * claim.
    */
   private void finishRecovery() throws Exception {
-    bank.runCommand("bank claims pay --all");
+    applyOpenItems("");
     for (int round = 0; round < 2; round++) {
       Threads.callConcurrently(
           HISTORY_COUNT,
@@ -315,8 +317,22 @@ class RestoreModelTest {
             }
             return null;
           });
-      bank.runCommand("bank claims pay --all --override-hold --cover-shortfall");
+      applyOpenItems(" --override-hold --cover-shortfall");
     }
+  }
+
+  /** A claim can fund a request of the bank's systems, and the reverse. */
+  private void applyOpenItems(String options) throws IOException {
+    int openCallCount;
+    do {
+      openCallCount = openCalls.size();
+      bank.runCommand("bank claims pay --all" + options);
+      for (ApiCall<?> call : List.copyOf(openCalls)) {
+        if (repeatCall(call)) {
+          openCalls.remove(call);
+        }
+      }
+    } while (openCalls.size() < openCallCount);
   }
 
   private void assertTotalsDifferOnlyByListedItems(List<WalletDetails> expected)
