@@ -15,6 +15,7 @@
     <module>common/client</module>
     <module>phone/wallet</module>
     <module>phone/relay</module>
+    <module>phone/radio</module>
     <module>phone/sdk</module>
     <module>server/io</module>
     <module>server/ledger-api</module>

@@ -9,9 +9,14 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>offpay-sdk</artifactId>
-  <description>The wallet and the relay behind one class, with no native library</description>
+  <description>The wallet, the relay and the radio behind one class, with no native library</description>
 
   <dependencies>
+    <dependency>
+      <groupId>org.offpay</groupId>
+      <artifactId>offpay-radio</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <dependency>
       <groupId>org.offpay</groupId>
       <artifactId>offpay-relay</artifactId>

@@ -30,7 +30,11 @@ public enum Domain {
   TOKEN_RESPONSE_KEY("token-response-key"),
   PAYMENT_REQUEST("payment-request"),
   PAYMENT_REPLY("payment-reply"),
-  ACKNOWLEDGEMENT("acknowledgement");
+  ACKNOWLEDGEMENT("acknowledgement"),
+  SELLER_ID("seller-id"),
+  RADIO_SERVICE("radio-service"),
+  SALE_OFFER("sale-offer"),
+  COMPARISON_CODE("comparison-code");
 
   @SuppressWarnings("ImmutableEnumChecker") // Never exposed or modified.
   private final byte[] prefix;

@@ -87,24 +87,41 @@ public final class Contact implements FrameEndpoint, AutoCloseable {
 
   @Override
   public byte @Nullable [] pollFrame() {
-    synchronized (state) {
-      return fragmenter.pollFrame(
-          () -> isLocalTurn ? ContactCodec.encodeMessage(takeMessage()) : null);
-    }
+    return fragmenter.pollFrame(this::pollMessage);
   }
 
   @Override
   public void acceptFrame(byte[] frame) throws IOException {
     try {
       Protocol.requireRange("frame length", frame.length, 1, Fragmenter.MAX_MTU);
+    } catch (MalformedMessageException e) {
+      throw createFailure(e);
+    }
+    for (byte[] message : reassembler.acceptFrame(frame)) {
+      acceptEncodedMessage(message);
+    }
+  }
+
+  /** Replaces {@link #pollFrame} for a transport that carries whole messages. */
+  public byte @Nullable [] pollMessage() {
+    synchronized (state) {
+      return isLocalTurn ? ContactCodec.encodeMessage(takeMessage()) : null;
+    }
+  }
+
+  /** Replaces {@link #acceptFrame} for a transport that carries whole messages. */
+  public void acceptEncodedMessage(byte[] message) throws IOException {
+    try {
       synchronized (state) {
-        for (byte[] message : reassembler.acceptFrame(frame)) {
-          acceptMessage(ContactCodec.decodeMessage(message));
-        }
+        acceptMessage(ContactCodec.decodeMessage(message));
       }
     } catch (MalformedMessageException e) {
-      throw new IOException("contact with peer " + peerId + " failed: " + e.getMessage(), e);
+      throw createFailure(e);
     }
+  }
+
+  private IOException createFailure(MalformedMessageException cause) {
+    return new IOException("contact with peer " + peerId + " failed: " + cause.getMessage(), cause);
   }
 
   @Override

@@ -6,16 +6,22 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.offpay.api.ApiException;
 import org.offpay.client.ApiClient;
 import org.offpay.protocol.Verdict;
 import org.offpay.protocol.keys.BankKeys;
 import org.offpay.protocol.peer.PaymentReply;
 import org.offpay.protocol.peer.RelayBundle;
+import org.offpay.radio.Radio;
+import org.offpay.radio.RadioAdapter;
+import org.offpay.radio.RadioPhone;
+import org.offpay.radio.RadioScheduler;
 import org.offpay.relay.Contact;
 import org.offpay.relay.ContactSummary;
 import org.offpay.relay.Relay;
 import org.offpay.relay.RelayOptions;
+import org.offpay.relay.link.Fragmenter;
 import org.offpay.relay.store.RelayStore;
 import org.offpay.relay.upload.UploadBackoff;
 import org.offpay.wallet.Acceptance;
@@ -78,6 +84,45 @@ public final class OffpayPhone {
   public TransferResult finishContact(Contact contact) {
     contact.close();
     return new TransferResult(contact.getSummary(), updateWallet());
+  }
+
+  /**
+   * Returns a radio that sells, pays and relays for this phone. {@code contactListener} gets the
+   * result of each contact, on the thread of {@code scheduler}.
+   */
+  public Radio createRadio(
+      RadioAdapter adapter, RadioScheduler scheduler, Consumer<TransferResult> contactListener) {
+    RadioPhone phone =
+        new RadioPhone() {
+          @Override
+          public Wallet getWallet() {
+            return wallet;
+          }
+
+          @Override
+          public Acceptance acceptPayment(PaymentReply reply) {
+            return OffpayPhone.this.acceptPayment(reply);
+          }
+
+          @Override
+          public Contact openContact(String peerAddress, boolean isInitiator) {
+            return OffpayPhone.this.openContact(peerAddress, isInitiator);
+          }
+
+          @Override
+          public void finishContact(Contact contact) {
+            contactListener.accept(OffpayPhone.this.finishContact(contact));
+          }
+        };
+    RelayOptions options = relay.getOptions();
+    return new Radio(phone, adapter, scheduler, options.crypto(), options.random());
+  }
+
+  /** Begins a contact over a transport that carries whole messages. */
+  public Contact openContact(String peerId, boolean isInitiator) {
+    return isInitiator
+        ? initiateContact(peerId, Fragmenter.MAX_MTU)
+        : acceptContact(peerId, Fragmenter.MAX_MTU);
   }
 
   /** Takes the valid items of a bundle from a QR code or a file. */

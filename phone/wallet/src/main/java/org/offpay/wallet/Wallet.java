@@ -1,5 +1,6 @@
 package org.offpay.wallet;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -10,10 +11,12 @@ import org.offpay.api.Currency;
 import org.offpay.api.wallet.BankInfo;
 import org.offpay.api.wallet.WalletDevice;
 import org.offpay.protocol.DenyList;
+import org.offpay.protocol.Domain;
 import org.offpay.protocol.PayeeCertificate;
 import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.Protocol;
 import org.offpay.protocol.RequestId;
+import org.offpay.protocol.Signature;
 import org.offpay.protocol.Verdict;
 import org.offpay.protocol.WalletId;
 import org.offpay.protocol.keys.BankKeys;
@@ -117,6 +120,16 @@ public final class Wallet {
   public PaymentReply payRequest(PaymentRequest request) {
     return new RestoreGuard(device)
         .runSigningTransaction(rows -> new Payer(device, rows).payRequest(request));
+  }
+
+  /** Returns the replies of the last {@code maxAge} that no payee has accepted or declined. */
+  public List<UnacknowledgedReply> listUnacknowledgedReplies(Duration maxAge) {
+    return runTransaction(rows -> UnacknowledgedReply.listReplies(device, rows, maxAge));
+  }
+
+  /** Signs the transcript of a radio sale's offer, which proves to a buyer that it is fresh. */
+  public Signature signSaleOffer(byte[] transcript) {
+    return Signature.create(device.key(), Domain.SALE_OFFER, getBankKeys().getBankId(), transcript);
   }
 
   /** Returns the amount of the latest {@link #requestPayment} call, also after a restart. */

@@ -60,7 +60,8 @@ class ArchitectureTest {
           entry("client", "protocol api"),
           entry("wallet", "protocol api client"),
           entry("relay", "protocol api client"),
-          entry("sdk", "protocol api client wallet relay"),
+          entry("radio", "protocol wallet relay"),
+          entry("sdk", "protocol api client wallet relay radio"),
           entry(
               "admin",
               "protocol crypto ledger io storage cluster transport ledgerclient api client"),

@@ -6,7 +6,7 @@ import org.offpay.protocol.encoding.MalformedMessageException;
 
 /** A message from one phone to another. It starts with the version and a type byte. */
 public sealed interface PeerMessage
-    permits PaymentRequest, PaymentReply, Acknowledgement, RelayBundle {
+    permits PaymentRequest, PaymentReply, Acknowledgement, RelayBundle, StallCode {
   byte[] encode();
 
   /** Decodes a message of any type without verifying it. */
@@ -31,6 +31,7 @@ public sealed interface PeerMessage
           PaymentReply.readFields(type, reader);
       case Acknowledgement.TYPE -> Acknowledgement.readFields(reader);
       case RelayBundle.TYPE -> RelayBundle.readFields(reader);
+      case StallCode.TYPE -> StallCode.readFields(reader);
       default -> throw new MalformedMessageException("message has unknown type " + type);
     };
   }

@@ -19,8 +19,13 @@ public final class Fragmenter {
 
   /** A larger {@code mtu}, such as Android's 517, is used only up to what every peer accepts. */
   public Fragmenter(int mtu) {
+    this(mtu, FRAME_OVERHEAD);
+  }
+
+  /** Leaves {@code reservedLength} bytes of the MTU to the headers of lower layers. */
+  public Fragmenter(int mtu, int reservedLength) {
     Protocol.requireRange("mtu", mtu, MIN_MTU, Integer.MAX_VALUE);
-    frame = new byte[Math.min(mtu, MAX_MTU) - FRAME_OVERHEAD];
+    frame = new byte[Math.min(mtu, MAX_MTU) - reservedLength];
   }
 
   /**
