@@ -26,7 +26,8 @@ class StoredPolicyTest {
             restored.allowanceLimits(),
             restored.retentionMillis(),
             null,
-            true);
+            true,
+            null);
 
     assertThat(restored.applyUpdate(new VersionedPolicy(3, yen)).hasConfirmedCurrency()).isFalse();
     assertThat(restored.applyUpdate(new VersionedPolicy(1_000, yen, true)))

@@ -22,6 +22,9 @@ public record Allowance(
     long uploadDeadlineMillis) {
   public static final int MAX_SERIAL_COUNT = 4096;
 
+  /** Unless the bank's policy sets another, escrow returns this long after the upload deadline. */
+  public static final long DEFAULT_EXPIRY_MARGIN_MILLIS = 24 * 60 * 60 * 1_000L;
+
   private static final int LIMITS_LENGTH = 5 * Long.BYTES + Short.BYTES;
 
   public Allowance {

@@ -46,12 +46,7 @@ public final class MonitoringClient {
     if (shardCount > 0) {
       return Optional.of("it gets no answer from %.0f of the shards".formatted(shardCount));
     }
-    if (sumSeries(metrics, "offpay_gateway_awaits_node") > 0) {
-      double nodeId = sumSeries(metrics, "offpay_gateway_awaited_node_id");
-      return Optional.of(
-          "it holds expiry for packet copies on node-%.0f: start or remove that node"
-              .formatted(nodeId));
-    }
+
     double ageSeconds = readSeries(metrics, "offpay_gateway_spool_age_seconds").max().orElse(0);
     return ageSeconds > MAX_SPOOL_AGE_SECONDS
         ? Optional.of("a spooled packet is undecided after %.0f s".formatted(ageSeconds))

@@ -26,6 +26,7 @@ import org.offpay.ledger.api.query.ReadWallet;
 import org.offpay.ledgerclient.document.ClusterDocuments;
 import org.offpay.ledgerclient.document.DocumentWatcher;
 import org.offpay.ledgerclient.document.DocumentWatcher.Versioned;
+import org.offpay.protocol.Allowance;
 import org.offpay.protocol.crypto.Sha256;
 import org.offpay.transport.Futures;
 
@@ -159,7 +160,7 @@ public final class Policies {
             current ->
                 storePolicy(
                     current,
-                    resolveTicketSetting(current.value().toPolicy(), requested),
+                    resolveOptionalFields(current.value().toPolicy(), requested),
                     requestDigest));
   }
 
@@ -299,18 +300,19 @@ public final class Policies {
   }
 
   /**
-   * The stored field changes only with its meaning, so it stays absent while gateways are upgraded.
+   * These fields change only with their meaning, so they stay absent while gateways are upgraded.
    */
-  private static VersionedPolicy resolveTicketSetting(Policy current, VersionedPolicy requested) {
+  private static VersionedPolicy resolveOptionalFields(Policy current, VersionedPolicy requested) {
     Policy next = requested.policy();
-    boolean isChanged =
-        next.sealingTickets() != null && next.hasSealingTickets() != current.hasSealingTickets();
-    return isChanged
-        ? requested
-        : new VersionedPolicy(
-            requested.version(),
-            next.withSealingTickets(current.sealingTickets()),
-            requested.currencyConfirmed());
+    if (next.sealingTickets() == null || next.hasSealingTickets() == current.hasSealingTickets()) {
+      next = next.withSealingTickets(current.sealingTickets());
+    }
+    long marginMillis =
+        (next.expiryMarginMillis() == null ? current : next).getEffectiveExpiryMarginMillis();
+    next =
+        next.withExpiryMarginMillis(
+            marginMillis == Allowance.DEFAULT_EXPIRY_MARGIN_MILLIS ? null : marginMillis);
+    return new VersionedPolicy(requested.version(), next, requested.currencyConfirmed());
   }
 
   private CompletableFuture<?> checkTicketChange(Policy current, Policy next) {

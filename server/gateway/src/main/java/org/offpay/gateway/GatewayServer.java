@@ -34,7 +34,6 @@ import org.offpay.gateway.packets.BatchPacketCrypto;
 import org.offpay.gateway.packets.Cluster;
 import org.offpay.gateway.packets.CryptoWorkers;
 import org.offpay.gateway.packets.LedgerCluster;
-import org.offpay.gateway.packets.NodeTimeReader;
 import org.offpay.gateway.packets.PacketCrypto;
 import org.offpay.gateway.packets.PacketPipeline;
 import org.offpay.gateway.packets.RequestVerifier;
@@ -138,30 +137,15 @@ public final class GatewayServer implements AutoCloseable {
         addResource(RequestVerifier.start(batchVerifier, ledger.getShardClient()));
     PacketCrypto crypto = new BatchPacketCrypto(batchVerifier, requestVerifier);
     CopyReplayer copyReplayer =
-        addResource(
-            new CopyReplayer(
-                config.gatewayId(),
-                ledger.getShardClient(),
-                spool,
-                ledger.getTopologyWatcher()::refresh));
+        addResource(new CopyReplayer(config.gatewayId(), ledger.getShardClient(), spool));
     NodeCopies nodeCopies =
-        new NodeCopies(
-            config.gatewayId(), ledger.getShardClient(), copyReplayer::holdsExpiry, new Random());
+        new NodeCopies(config.gatewayId(), ledger.getShardClient(), new Random());
     BacklogCopier.startCopying(ledger.getShardClient(), spool, nodeCopies);
     PacketPipeline pipeline =
         addResource(
             new PacketPipeline(
-                config.gatewayId(),
-                cluster,
-                workers,
-                crypto,
-                spool,
-                nodeCopies,
-                budget,
-                CACHE_CAPACITY,
-                registry));
+                cluster, workers, crypto, spool, nodeCopies, budget, CACHE_CAPACITY, registry));
     copyReplayer.startPolling(pipeline::replayCopies);
-    NodeTimeReader.startPolling(ledger.getShardClient(), pipeline);
 
     JsonApi api =
         addResource(
@@ -200,8 +184,6 @@ public final class GatewayServer implements AutoCloseable {
         addResource(
             new PublicPort(
                 listeners, config.publicListenAddress(), sync, publicRoutes, budget, registry));
-    pipeline.setInputProbe(publicPort::probeInput);
-    pipeline.setUnreadTimeSource(publicPort.getHttpsListener()::getMaxUnreadNanos);
     publicPort.getHttpsListener().refuseConnectionsWhile(pipeline::isBacklogFull);
     BackgroundWarmUp warmUp =
         addResource(

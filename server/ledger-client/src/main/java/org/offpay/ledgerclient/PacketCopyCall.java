@@ -53,9 +53,9 @@ public record PacketCopyCall(
   public record CopyFile(long id, int partition, byte[] records) {}
 
   /**
-   * After a fetch, {@code partitions} are those of which the node holds a file, and {@code
-   * backlogFileIds} its files of {@link Backlog#PARTITION}. {@code minTimeMillis} is a confirmed
-   * time that has certainly passed, or 0.
+   * Only gateways of release 0.7.0 read more than {@code file}. After a fetch, {@code partitions}
+   * are those of which the node holds a file, and {@code backlogFileIds} its files of {@link
+   * Backlog#PARTITION}. {@code minTimeMillis} is 0, which to them means unknown.
    */
   public record Result(
       List<Integer> partitions,

@@ -220,8 +220,8 @@ record ClaimFiling(
   }
 
   /**
-   * Only a verdict shows that the payment was signed in time. No gateway spools a claim, so the
-   * expiry hold does not apply.
+   * Only a verdict shows that the payment was signed in time. From format 6, a claim without one is
+   * accepted for as long as the payment itself would have settled.
    */
   private void requireTimelyClaim(FileClaim command, Claim filed) {
     AllowanceTerms terms = command.allowance();
@@ -229,7 +229,9 @@ record ClaimFiling(
         && command.formerOutcome() == null
         && terms != null
         && clock.getConfirmedTimeMillis()
-            > Math.max(terms.uploadDeadlineMillis(), restore.getPoint().graceEndMillis())) {
+            > Math.max(terms.uploadDeadlineMillis(), restore.getPoint().graceEndMillis())
+        && (!openWrites.format().isAtLeast(EntryFormat.V6)
+            || clock.getExpiryTimeMillis() > terms.uploadDeadlineMillis())) {
       throw createNotEligible(
           filed, "has no receipt, and its allowance's upload deadline has passed");
     }

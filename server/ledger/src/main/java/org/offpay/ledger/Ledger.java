@@ -16,6 +16,7 @@ import org.offpay.ledger.api.RefusalException;
 import org.offpay.ledger.api.Reply;
 import org.offpay.ledger.api.command.ApplyTransfer;
 import org.offpay.ledger.api.command.IssueAllowance;
+import org.offpay.ledger.api.query.ExpiryState;
 import org.offpay.ledger.api.query.ListDeniedAllowances;
 import org.offpay.ledger.api.query.ListPayments;
 import org.offpay.ledger.api.query.Query;
@@ -148,9 +149,8 @@ public final class Ledger {
     return shard.clock.getState();
   }
 
-  /** Returns the ids of the latest {@code SetSilentGateways}. Does not wait for the lock. */
-  public List<Integer> getSilentGatewayIds() {
-    return shard.expiryHold.getSilentGatewayIds();
+  public ExpiryState getExpiryState() {
+    return callLocked(shard.expiry::getState);
   }
 
   /** Answers from the entries applied so far. The caller waits for a read index first. */
@@ -162,30 +162,20 @@ public final class Ledger {
 
   /** Compares {@code payments} with the live allowances and recent decisions. Reads only memory. */
   public PaymentScreening screenPayments(byte[] payments) {
-    return screenPayments(payments, 0);
-  }
-
-  /**
-   * Also {@linkplain Decision#packWithheld withholds} new payments that are past their deadline.
-   *
-   * @param nowMillis the leader's wall clock, or 0 to withhold none
-   */
-  public PaymentScreening screenPayments(byte[] payments, long nowMillis) {
     lock.lock();
-    return screenAndUnlock(new PaymentView(payments), nowMillis);
+    return screenAndUnlock(new PaymentView(payments));
   }
 
   /** Like {@link #screenPayments}, but returns null instead of waiting for the lock. */
-  public @Nullable PaymentScreening tryScreenPayments(byte[] payments, long nowMillis) {
-    return lock.tryLock() ? screenAndUnlock(new PaymentView(payments), nowMillis) : null;
+  public @Nullable PaymentScreening tryScreenPayments(byte[] payments) {
+    return lock.tryLock() ? screenAndUnlock(new PaymentView(payments)) : null;
   }
 
-  private PaymentScreening screenAndUnlock(PaymentView payments, long nowMillis) {
+  private PaymentScreening screenAndUnlock(PaymentView payments) {
     BitSet decidedIndexes = new BitSet();
     PaymentScreening screening;
     try {
-      screening =
-          callLocked(() -> shard.settlement.screenPayments(payments, nowMillis, decidedIndexes));
+      screening = callLocked(() -> shard.settlement.screenPayments(payments, decidedIndexes));
     } finally {
       lock.unlock();
     }

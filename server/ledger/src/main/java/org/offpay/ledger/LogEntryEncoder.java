@@ -29,12 +29,16 @@ public final class LogEntryEncoder {
   /** The payments are {@code count:i32} and that many of {@link PackedPayment}. */
   public static final int LATEST_FORMAT = EntryFormat.V6;
 
-  private static final int HEADER_LENGTH = 2 + Long.BYTES + Integer.BYTES;
+  /** A leader commits an entry every second, so most of a longer interval was an outage. */
+  private static final int MAX_LEADER_ELAPSED_MILLIS = 2_000;
+
+  private static final int LEADER_ELAPSED_OFFSET = 2 + Long.BYTES;
 
   /** Enough for a packed payment without its allowance, so that the array rarely grows. */
   private static final int EXPECTED_PACKED_LENGTH = 148;
 
   private final boolean isPacked;
+  private final boolean hasLeaderElapsed;
   private final long timeMillis;
   private final int countOffset;
 
@@ -54,8 +58,12 @@ public final class LogEntryEncoder {
     this.timeMillis = timeMillis;
     isPacked = formatVersion != PLAIN_FORMAT;
     payeeOffsets = new int[HashCommon.nextPowerOfTwo(expectedPaymentCount + 1)];
+    hasLeaderElapsed = formatVersion >= EntryFormat.V6;
+    int commandCountOffset = LEADER_ELAPSED_OFFSET + (hasLeaderElapsed ? Character.BYTES : 0);
     countOffset =
-        HEADER_LENGTH + commands.stream().mapToInt(command -> Integer.BYTES + command.length).sum();
+        commandCountOffset
+            + Integer.BYTES
+            + commands.stream().mapToInt(command -> Integer.BYTES + command.length).sum();
     int length = countOffset + (isPacked ? Integer.BYTES : 0);
     byte[] bytes =
         new byte
@@ -67,9 +75,20 @@ public final class LogEntryEncoder {
             .put((byte) formatVersion)
             .put((byte) (holdsExpiry ? 1 : 0))
             .putLong(timeMillis)
+            .position(commandCountOffset)
             .putInt(commands.size());
     commands.forEach(command -> header.putInt(command.length).put(command));
     output = new ByteCursor(bytes, length);
+  }
+
+  /** Sets {@link LogEntry#leaderElapsedMillis}, up to its cap, if the format has that field. */
+  public LogEntryEncoder setLeaderElapsed(long elapsedMillis) {
+    if (hasLeaderElapsed) {
+      ByteBuffer.wrap(output.getArray())
+          .putChar(
+              LEADER_ELAPSED_OFFSET, (char) Math.min(elapsedMillis, MAX_LEADER_ELAPSED_MILLIS));
+    }
+    return this;
   }
 
   /**

@@ -94,6 +94,7 @@ public record RestoredLedger(Ledger ledger) {
     // The rules of the recovery period hold from the first request on.
     shard.format.advanceTo(EntryFormat.V6);
     shard.transfers.raiseShardCount(shardCount);
+    shard.expiry.resetPolicyVersion();
     shard.openWrites.holdAllWrites();
     shard.restore.writePoint(point, shard.openWrites.isRecovering());
     // No shard averages one record in a microsecond, so this also exceeds every lost position.

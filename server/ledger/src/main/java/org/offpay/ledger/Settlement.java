@@ -63,7 +63,7 @@ final class Settlement {
   }
 
   /** Reads only memory. Sets {@code decidedIndexes} to the used serials of live allowances. */
-  PaymentScreening screenPayments(PaymentView payments, long nowMillis, BitSet decidedIndexes) {
+  PaymentScreening screenPayments(PaymentView payments, BitSet decidedIndexes) {
     int count = payments.getCount();
     PaymentScreening screening =
         new PaymentScreening(new BitSet(count), new BitSet(), new long[count]);
@@ -78,11 +78,6 @@ final class Settlement {
         decidedIndexes.set(index, allowance != null);
       } else if (allowance.matches(payment)) {
         screening.matchingIndexes().set(index);
-        if (nowMillis > 0
-            && clock.isHeldBefore(allowance.uploadDeadlineMillis, nowMillis)
-            && payment.getCreatedAtMillis() <= allowance.expiresAtMillis) {
-          screening.decisions()[index] = Decision.packWithheld(allowance.uploadDeadlineMillis);
-        }
       }
     }
     return screening;

@@ -18,6 +18,7 @@ import org.offpay.ledger.api.command.ApplyTransfer;
 import org.offpay.ledger.api.command.Command;
 import org.offpay.ledger.api.command.Compensate;
 import org.offpay.ledger.api.command.CompensateClaim;
+import org.offpay.ledger.api.command.ControlExpiry;
 import org.offpay.ledger.api.command.CreateWallet;
 import org.offpay.ledger.api.command.CutSnapshot;
 import org.offpay.ledger.api.command.Deposit;
@@ -40,6 +41,7 @@ import org.offpay.ledger.api.command.ResolveWalletReference;
 import org.offpay.ledger.api.command.ResumeFeedConsumer;
 import org.offpay.ledger.api.command.RevokeDevice;
 import org.offpay.ledger.api.command.SealOutbox;
+import org.offpay.ledger.api.command.SetExpiryMargin;
 import org.offpay.ledger.api.command.SetShardCount;
 import org.offpay.ledger.api.command.SetSilentGateways;
 import org.offpay.ledger.api.command.Withdraw;
@@ -57,6 +59,7 @@ import org.offpay.ledger.api.query.ListEvidence;
 import org.offpay.ledger.api.query.PendingCredits;
 import org.offpay.ledger.api.query.ReadConfirmedTime;
 import org.offpay.ledger.api.query.ReadEntryFormat;
+import org.offpay.ledger.api.query.ReadExpiry;
 import org.offpay.ledger.api.query.ReadFormerKey;
 import org.offpay.ledger.api.query.ReadPaymentCounts;
 import org.offpay.ledger.api.query.ReadPendingCredits;
@@ -89,8 +92,8 @@ final class Shard {
   private final int number;
   private final RowStore rows;
   final ShardClock clock;
-  final ExpiryHold expiryHold;
   final WalletRequests requests;
+  final Expiry expiry;
   private final WalletKeys keys;
   final ResidentState resident;
   private final FraudEvidence evidence;
@@ -106,7 +109,7 @@ final class Shard {
     format = new ShardFormat(rows);
     snapshotEpoch = stored.snapshotEpoch();
     clock = new ShardClock(stored, rows);
-    expiryHold = new ExpiryHold(rows, clock);
+    expiry = new Expiry(rows, clock);
     restore = new RestoreState(rows);
     wallets = new Wallets(rows, resident.accounts, format, restore);
     devices = new Devices(rows, wallets);
@@ -169,6 +172,9 @@ final class Shard {
     if (!entry.holdsExpiry()) {
       clock.advanceExpiryTo(Long.MAX_VALUE);
     }
+    if (format.isAtLeast(EntryFormat.V6)) {
+      expiry.advance(entry.leaderElapsedMillis());
+    }
     allowances.runMaintenanceStep();
     deniedAllowances.runMaintenanceStep();
     feed.truncate();
@@ -180,6 +186,9 @@ final class Shard {
   void flush() {
     resident.flushOldest(Integer.MAX_VALUE);
     clock.flush(rows);
+    if (format.isAtLeast(EntryFormat.V6)) {
+      expiry.flush(rows);
+    }
     new ShardRow(
             number,
             clock.getTimeMillis(),
@@ -450,6 +459,10 @@ final class Shard {
     handlers.add(SetShardCount.class, this::raiseShardCount);
     handlers.add(ReadConfirmedTime.class, query -> clock.getConfirmedTimeMillis());
     handlers.add(AdvanceClock.class, command -> new Done());
+    handlers.add(SetExpiryMargin.class, expiry::setMargin);
+    handlers.add(ControlExpiry.class, expiry::applyControl);
+    handlers.add(ReadExpiry.class, query -> expiry.getState());
+    LegacyExpiryHold expiryHold = new LegacyExpiryHold(rows, clock);
     handlers.add(AdvanceExpiry.class, expiryHold::advanceExpiry);
     handlers.add(SetSilentGateways.class, expiryHold::setSilentGateways);
     handlers.add(ReadShard.class, query -> getState());

@@ -38,15 +38,9 @@ final class ShardClock {
     return expiryTimeMillis;
   }
 
-  /**
-   * Returns whether only the expiry hold keeps the expiry time from passing {@code deadlineMillis}.
-   * After an outage, the next entry may advance the confirmed time up to {@code nowMillis}.
-   */
-  boolean isHeldBefore(long deadlineMillis, long nowMillis) {
-    long confirmedMillis = getConfirmedTimeMillis();
-    return expiryTimeMillis <= deadlineMillis
-        && Math.max(confirmedMillis, nowMillis) > deadlineMillis
-        && confirmedMillis >= graceEndMillis;
+  /** Returns the end of a restore's grace period, or 0 outside of one. */
+  long getPendingGraceEndMillis() {
+    return getConfirmedTimeMillis() < graceEndMillis ? graceEndMillis : 0;
   }
 
   /** Suspends expiry for the grace period after a restore. */
@@ -74,13 +68,17 @@ final class ShardClock {
     timeMillis = next.timeMillis();
   }
 
+  void raiseExpiryTime(long minMillis) {
+    expiryTimeMillis = Math.max(expiryTimeMillis, minMillis);
+  }
+
   /**
-   * Advances the expiry time to {@code limitMillis}, or to the confirmed time if that is earlier.
+   * The rule before {@link Expiry}: advances the expiry time to {@code limitMillis}, or to the
+   * confirmed time if that is earlier.
    */
   void advanceExpiryTo(long limitMillis) {
-    long confirmedMillis = getConfirmedTimeMillis();
-    if (confirmedMillis >= graceEndMillis) {
-      expiryTimeMillis = Math.max(expiryTimeMillis, Math.min(confirmedMillis, limitMillis));
+    if (getPendingGraceEndMillis() == 0) {
+      raiseExpiryTime(Math.min(getConfirmedTimeMillis(), limitMillis));
     }
   }
 

@@ -140,7 +140,9 @@ enum Table {
    * Wallet, last serial: the number of frauds beyond its evidence. With a payment id: its proof.
    */
   FURTHER_FRAUD(72),
-  /** No fields: the state of the {@link ExpiryHold}. */
+  /** No fields: the state of {@link Expiry}. */
+  EXPIRY(92),
+  /** No fields: the state of the {@link LegacyExpiryHold}. */
   EXPIRY_HOLD(21);
 
   static final byte[] NO_VALUE = new byte[0];

@@ -105,7 +105,6 @@ class ExpiryHoldTest {
 
     assertThat(shard.ledger.getState().timeMillis()).isEqualTo(START_MILLIS + OUTAGE_MILLIS);
     assertThat(shard.ledger.getState().expiryTimeMillis()).isEqualTo(START_MILLIS + 1_000);
-    assertThat(shard.ledger.getSilentGatewayIds()).containsExactly(7);
   }
 
   private void applyCommands(Command<?>... commands) {

@@ -83,8 +83,8 @@ class LogEntryTest {
 
   @Example
   void decode_laterFormat_namesVersion() {
-    assertThatThrownBy(() -> LogEntry.decode(ByteBuffer.wrap(new byte[] {6})))
-        .hasMessage("unknown log entry format version 6");
+    assertThatThrownBy(() -> LogEntry.decode(ByteBuffer.wrap(new byte[] {7})))
+        .hasMessage("unknown log entry format version 7");
   }
 
   /** Has numbers of every length, and few payees, whose addresses may differ in the last byte. */

@@ -19,6 +19,7 @@ import org.offpay.ledger.api.command.AdvanceExpiry;
 import org.offpay.ledger.api.command.ApplyTransfer;
 import org.offpay.ledger.api.command.Command;
 import org.offpay.ledger.api.command.CutSnapshot;
+import org.offpay.ledger.api.command.SetExpiryMargin;
 import org.offpay.ledger.api.command.SetShardCount;
 import org.offpay.ledger.api.command.SetSilentGateways;
 import org.offpay.ledger.api.query.Query;
@@ -33,6 +34,7 @@ class RequestSequenceFuzzTest {
           SetShardCount.class,
           AdvanceClock.class,
           AdvanceExpiry.class,
+          SetExpiryMargin.class,
           SetSilentGateways.class,
           ApplyTransfer.class,
           AcknowledgeTransfer.class);

@@ -235,18 +235,6 @@ class SettlementTest {
   }
 
   @Test
-  void screenPayments_deadlinePassedSinceLatestEntry_withholdsOnlyNewPayments() {
-    byte[] next = createNext(first, 1, 1).bytes();
-
-    assertThat(shard.ledger.screenPayments(next, DEADLINE).decisions())
-        .containsExactly(Decision.NONE);
-    assertThat(shard.ledger.screenPayments(next, DEADLINE + 1).decisions())
-        .containsExactly(Decision.packWithheld(DEADLINE));
-    assertThat(shard.ledger.screenPayments(first.bytes(), DEADLINE + 1).decisions())
-        .doesNotContain(Decision.packWithheld(DEADLINE));
-  }
-
-  @Test
   void screenPayments_copyNewAndForgedPayments_matchesOnlyTheNewOne() {
     TestPayment next = createNext(first, 1, 1);
     byte[] batch =
@@ -257,7 +245,7 @@ class SettlementTest {
             .put(next.withFlippedBit(PaymentLayout.PAYEE_OFFSET - 1).bytes())
             .array();
 
-    PaymentScreening screening = shard.ledger.tryScreenPayments(batch, 0);
+    PaymentScreening screening = shard.ledger.tryScreenPayments(batch);
 
     assertThat(screening.possibleCopyIndexes().stream()).containsExactly(0);
     assertThat(screening.matchingIndexes().stream()).containsExactly(1);

@@ -78,11 +78,6 @@ final class NodeClock implements InstantSource {
     return lowerBound;
   }
 
-  /** Returns the time to which this node would raise a shard's confirmed time, or 0. */
-  long getMinTimeMillis() {
-    return Math.min(millis(), lowerBound.getTimeMillis(uptimeMillis.getAsLong()));
-  }
-
   @Override
   public Instant instant() {
     return Instant.ofEpochMilli(millis());

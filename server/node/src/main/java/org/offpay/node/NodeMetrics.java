@@ -19,7 +19,6 @@ import org.offpay.cluster.config.Topology;
 import org.offpay.cluster.config.Zones;
 import org.offpay.cluster.monitoring.DiskMetrics;
 import org.offpay.consensus.health.Slowness;
-import org.offpay.ledger.api.query.ShardState;
 import org.offpay.node.proposal.AdmissionLimit;
 import org.offpay.node.replica.ShardReplica;
 
@@ -121,18 +120,18 @@ final class NodeMetrics {
         addGauge(
             shard,
             "expiry.lag.seconds",
-            "How far expiry is held back",
-            replica -> getExpiryLagSeconds(replica.getState())),
+            "How much later than its margin an upload deadline is enforced",
+            replica -> replica.getExpiryState().lagMillis() / MILLIS_PER_SECOND),
         addGauge(
             shard,
-            "expiry.hold.seconds",
-            "The part of a leader's expiry lag that gateways cause",
-            replica -> replica.getExpiryHoldMillis() / MILLIS_PER_SECOND),
+            "expiry.margin.seconds",
+            "The policy's expiry margin",
+            replica -> replica.getExpiryState().marginMillis() / MILLIS_PER_SECOND),
         addGauge(
             shard,
-            "limiting.gateway.id",
-            "The gateway that holds a leader's expiry back furthest",
-            ShardReplica::findLimitingGatewayId),
+            "expiry.stopped",
+            "1 while an operator or the grace period of a restore stops expiry",
+            replica -> replica.getExpiryState().isRunning() ? 0 : 1),
         addGauge(
             shard,
             "clock.gap.seconds",
@@ -206,10 +205,6 @@ final class NodeMetrics {
 
   private double readValue(int shard, Function<ShardReplica, Number> reader) {
     return replicas.findReplica(shard).map(reader).orElse(0).doubleValue();
-  }
-
-  private static double getExpiryLagSeconds(ShardState state) {
-    return (state.timeMillis() - state.expiryTimeMillis()) / MILLIS_PER_SECOND;
   }
 
   private static long sumLimits(ShardReplica replica, ToLongFunction<AdmissionLimit> reader) {

@@ -132,6 +132,9 @@ public final class NodeServer implements AutoCloseable {
             new RaftHost(new HostOptions(config.clusterId(), nodeId, clock), server, raftLinks));
 
     host.declineLeadershipUntil(warmUp.getCompletion());
+    PolicyMargin margin =
+        new PolicyMargin(
+            client.getDocuments().watchDocument(DocumentType.OPAQUE_POLICY, new byte[0]));
     HostedReplicas.ReplicaFactory replicaFactory =
         (shard, current, replicaDirectory) ->
             new ShardReplica(
@@ -142,6 +145,7 @@ public final class NodeServer implements AutoCloseable {
                 client.getShardClient(),
                 resources,
                 clock.getLowerBound(),
+                margin,
                 selectStoreLimits(shard, current.getShardsOn(nodeId)));
     HostedReplicas replicas =
         addComponent(new HostedReplicas(nodeId, dataDirectory, topology, replicaFactory));
@@ -162,11 +166,10 @@ public final class NodeServer implements AutoCloseable {
     Path copyDirectory = dataPath.resolve(FileNames.PACKET_COPY_DIRECTORY);
     server.register(
         Service.PACKET_COPIES,
-        addComponent(
-            new PacketCopyService(copyDirectory, System::nanoTime, clock::getMinTimeMillis)));
+        addComponent(new PacketCopyService(copyDirectory, System::nanoTime)));
     server.register(Service.VERDICT_CACHE, new EmptyVerdictCache());
     client.getDocuments().watchDocument(DocumentType.OPAQUE_KEY_RING, new byte[0]);
-    client.getDocuments().watchDocument(DocumentType.OPAQUE_POLICY, new byte[0]);
+
     server.register(
         Service.TOPOLOGY_OFFER,
         addComponent(new TopologyAnnouncer(nodeId, client.getShardClient(), topology))

@@ -61,8 +61,8 @@ final class PacketCopyService implements ServiceHandler, AutoCloseable {
   /** A fetched file is offered again after this time. */
   private static final long LEASE_NANOS = TimeUnit.SECONDS.toNanos(8);
 
-  /** An unreadable file holds expiry for this long. */
-  private static final long UNREADABLE_HOLD_NANOS = TimeUnit.SECONDS.toNanos(30);
+  /** An unreadable file stays in the listing for this long. */
+  private static final long UNREADABLE_LISTING_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private static final class StoredFile {
     final long id;
@@ -84,7 +84,7 @@ final class PacketCopyService implements ServiceHandler, AutoCloseable {
 
   private final Path directory;
   private final LongSupplier clockNanos;
-  private final LongSupplier minTimeMillis;
+
   private final AdmissionLimit limit = new AdmissionLimit("the unwritten packet copies", 16 << 20);
   private final BlockingQueue<QueuedCall> queue = new LinkedBlockingQueue<>();
   private final ExecutorService thread = CriticalThreads.createScheduler("packet-copies");
@@ -95,9 +95,8 @@ final class PacketCopyService implements ServiceHandler, AutoCloseable {
   /** The files that have not been fetched yet, so their deletion cannot remove unread records. */
   private final Map<Integer, StoredFile> openFilesByPartition = new HashMap<>();
 
-  PacketCopyService(Path directory, LongSupplier clockNanos, LongSupplier minTimeMillis)
-      throws IOException {
-    this.minTimeMillis = minTimeMillis;
+  PacketCopyService(Path directory, LongSupplier clockNanos) throws IOException {
+
     this.directory = directory;
     this.clockNanos = clockNanos;
     if (!Files.exists(directory)) {
@@ -171,7 +170,7 @@ final class PacketCopyService implements ServiceHandler, AutoCloseable {
     return new PacketCopyCall.Result(
         listed.stream().map(file -> file.partition).distinct().toList(),
         fetched,
-        minTimeMillis.getAsLong(),
+        /* minTimeMillis= */ 0,
         listed.stream()
             .filter(file -> file.partition == Backlog.PARTITION)
             .map(file -> file.id)
@@ -261,14 +260,14 @@ final class PacketCopyService implements ServiceHandler, AutoCloseable {
     }
   }
 
-  /** Returns the files for which gateways hold expiry. */
+  /** Returns the files for which gateways of release 0.7.0 hold expiry during an upgrade. */
   private List<StoredFile> listFiles() {
     long nowNanos = clockNanos.getAsLong();
     return filesById.values().stream()
         .filter(
             file ->
                 file.unreadableSinceNanos == null
-                    || nowNanos - file.unreadableSinceNanos < UNREADABLE_HOLD_NANOS)
+                    || nowNanos - file.unreadableSinceNanos < UNREADABLE_LISTING_NANOS)
         .toList();
   }
 

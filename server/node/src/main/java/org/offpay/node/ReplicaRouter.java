@@ -33,8 +33,8 @@ final class ReplicaRouter implements ShardHandler {
   }
 
   @Override
-  public CompletableFuture<long[]> decideOrWithholdPayments(int shard, ByteBuffer payments) {
-    return getReplica(shard).decideOrWithholdPayments(payments);
+  public CompletableFuture<long[]> decideOrDeferPayments(int shard, ByteBuffer payments) {
+    return getReplica(shard).decideOrDeferPayments(payments);
   }
 
   @Override

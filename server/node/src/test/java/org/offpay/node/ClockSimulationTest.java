@@ -34,9 +34,6 @@ class ClockSimulationTest {
   private ClockState state = new ClockState(0, 0, 0, 0);
   private int leaderIndex;
 
-  /** Whether an idle gateway, which has known the true time, keeps running and reports. */
-  private boolean hasRunningGateway;
-
   @BeforeEach
   void startCluster() {
     rebootMachines(0);
@@ -139,7 +136,7 @@ class ClockSimulationTest {
   @ParameterizedTest
   @ValueSource(ints = {15, -15})
   void time_machinesBootWithWrongClocksThatReturn_recoversWithoutOperator(int offsetDays) {
-    hasRunningGateway = true;
+
     Arrays.fill(offsetsMillis, offsetDays * DAY_MILLIS);
     rebootMachines(5_000);
     runSeconds(30);
@@ -147,16 +144,17 @@ class ClockSimulationTest {
 
     Arrays.fill(offsetsMillis, 0);
     runSeconds(200);
-    assertTimesAreTrue();
+    assertThat(state.timeMillis()).isEqualTo(trueMillis);
 
     Arrays.fill(offsetsMillis, DAY_MILLIS);
     runSeconds(10);
-    assertTimesAreTrue();
+    assertThat(state.timeMillis()).isEqualTo(trueMillis);
+    assertThat(state.confirmedMillis()).isBetween(trueMillis - 10_000, trueMillis);
   }
 
   /** No monotonic clock measures the outage, or the second before the first entry after it. */
   @Test
-  void confirmedTime_gatewaysRebootToo_cannotTellTheOutageFromClocksAhead() {
+  void confirmedTime_allMachinesReboot_cannotTellTheOutageFromClocksAhead() {
     long outageStartMillis = trueMillis;
     rebootMachines(5_000);
     runSeconds(1);
@@ -254,11 +252,7 @@ class ClockSimulationTest {
       Arrays.stream(clocks).forEach(clock -> clock.updateCap(state.timeMillis()));
       long majorityMillis =
           Arrays.stream(clocks).mapToLong(NodeClock::millis).sorted().toArray()[1];
-      if (hasRunningGateway) {
-        clocks[leaderIndex]
-            .getLowerBound()
-            .recordGatewayTime(trueMillis, state, createReading(majorityMillis, false));
-      }
+
       ClockState next = state;
       for (AdvanceClock reading :
           clocks[leaderIndex]

@@ -1,5 +1,6 @@
 package org.offpay.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.offpay.node.TestNodes.waitUntil;
@@ -19,15 +20,19 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.offpay.cluster.config.Address;
 import org.offpay.cluster.config.Topology;
 import org.offpay.io.DurableFiles;
 import org.offpay.ledger.api.Decision;
 import org.offpay.ledger.api.FlushOutbox;
 import org.offpay.ledger.api.Limits;
 import org.offpay.ledger.api.ReportBacklog;
+import org.offpay.ledger.api.ShardRequest;
 import org.offpay.ledger.api.command.AdvanceExpiry;
+import org.offpay.ledger.api.command.ControlExpiry;
 import org.offpay.ledger.api.command.CutSnapshot;
+import org.offpay.ledger.api.command.PutDocument;
+import org.offpay.ledger.api.command.SetExpiryMargin;
+import org.offpay.ledger.api.query.ReadExpiry;
 import org.offpay.ledger.api.query.ReadShard;
 import org.offpay.ledger.api.query.ReadWallet;
 import org.offpay.ledgerclient.admin.BackupListing;
@@ -125,38 +130,41 @@ class NodeServerTest {
   }
 
   @Test
-  void expiry_gatewayStopsReportingAndLeaderChanges_waitsAndThenReturnsEscrowOnce() {
-    Topology.Gateway gateway =
-        new Topology.Gateway(0, new Address("127.0.0.1", 1), new Address("127.0.0.1", 2), 3);
-    long version =
-        nodes
-            .operator
-            .getTopologyWatcher()
-            .update(topology -> topology.withGateways(List.of(gateway)))
-            .join()
-            .version();
-    waitUntil(
-        () ->
-            Stream.of(0, 1, 2)
-                .allMatch(nodeId -> nodes.getStatus(nodeId).topologyVersion() == version));
+  void expiry_leaderChangesWithinTheMargin_settlesLatePaymentsAndThenReturnsEscrowOnce() {
+    setExpiryMargin(0, 3_600_000);
     SyntheticPayer latePayer = nodes.createPayer(0, 2_000);
     long deadlineMillis = nodes.callShard(0, new ReadShard()).timeMillis() + 2_000;
-    nodes.gateway.callShard(0, new ReportBacklog(0, deadlineMillis - 60_000, 0)).join();
     nodes.stopNodes(0);
-    waitUntil(() -> nodes.callShard(0, new ReadShard()).timeMillis() > deadlineMillis + 7_000);
 
+    waitUntil(() -> nodes.callShard(0, new ReadShard()).timeMillis() > deadlineMillis + 7_000);
     assertThat(listOutcomes(nodes.submitPayments(latePayer, payee, 0, 10).join()))
         .containsOnly(Outcome.SETTLED);
     assertThat(readHomeBalance(latePayer.wallet())).isZero();
-    assertThatThrownBy(nodes.gateway.callShard(0, new ReportBacklog(1, Long.MAX_VALUE, 0))::join)
-        .hasMessageContaining("may not send");
-    assertThatThrownBy(nodes.gateway.callShard(0, new AdvanceExpiry(Long.MAX_VALUE, 0))::join)
-        .hasMessageContaining("may not send");
-    nodes.gateway.callShard(0, new ReportBacklog(0, deadlineMillis + 1, 0)).join();
+    for (ShardRequest<?> request :
+        List.of(
+            new AdvanceExpiry(Long.MAX_VALUE, 0),
+            new SetExpiryMargin(9, 0),
+            new ControlExpiry(ControlExpiry.Action.ADVANCE))) {
+      assertThatThrownBy(nodes.gateway.callShard(0, request)::join)
+          .hasMessageContaining("may not send");
+    }
+    // A gateway of release 0.7.0 gets an answer, but no longer holds expiry.
+    assertThat(nodes.gateway.callShard(0, new ReportBacklog(0, 1, 0)).join().timeMillis())
+        .isPositive();
+
+    setExpiryMargin(1, 1_000);
+
     waitUntil(() -> readHomeBalance(latePayer.wallet()) > 0);
     assertThat(listOutcomes(nodes.submitPayments(latePayer, payee, 9, 11).join()))
         .containsExactly(Outcome.SETTLED, Outcome.EXPIRED);
     assertThat(readHomeBalance(latePayer.wallet())).isEqualTo(SyntheticPayer.CEILING - 10);
+  }
+
+  private void setExpiryMargin(long policyVersion, long marginMillis) {
+    byte[] policy = ("{\"expiry_margin_millis\": " + marginMillis + "}").getBytes(UTF_8);
+    nodes.operator.callShard(0, new PutDocument("policy", policyVersion, policy)).join();
+    waitUntil(
+        () -> nodes.operator.callShard(0, new ReadExpiry()).join().marginMillis() == marginMillis);
   }
 
   @Test

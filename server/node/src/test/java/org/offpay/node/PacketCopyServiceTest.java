@@ -23,7 +23,7 @@ class PacketCopyServiceTest {
       throws IOException {
     // Every read of a directory fails.
     Path file = Files.createDirectory(directory.resolve("3_7.copy"));
-    try (PacketCopyService service = new PacketCopyService(directory, clockNanos::get, () -> 0)) {
+    try (PacketCopyService service = new PacketCopyService(directory, clockNanos::get)) {
       assertThat(fetchAt(service, 10, null).partitions()).containsExactly(3);
       assertThat(fetchAt(service, 39, 7L).partitions()).containsExactly(3);
       assertThat(fetchAt(service, 40, null).partitions()).isEmpty();
@@ -40,7 +40,7 @@ class PacketCopyServiceTest {
   @Test
   void fetch_backlogFiles_offersOnlyThoseThatAreNeitherRenewedNorDeleted(@TempDir Path directory)
       throws IOException {
-    try (PacketCopyService service = new PacketCopyService(directory, clockNanos::get, () -> 0)) {
+    try (PacketCopyService service = new PacketCopyService(directory, clockNanos::get)) {
       for (long id = 1; id <= 3; id++) {
         var store = new PacketCopyCall.Store(PacketCopyCall.Backlog.PARTITION, new byte[1], id);
         executeCall(service, new PacketCopyCall(store, null, null));

@@ -1,14 +1,20 @@
 package org.offpay.api.policy;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonPropertyDescription;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.offpay.api.Currency;
 import org.offpay.api.Validation;
+import org.offpay.protocol.Allowance;
 import org.offpay.protocol.Protocol;
 
-/** The operator's rules. An allowance keeps the terms of the policy under which it was issued. */
+/**
+ * The operator's rules. An allowance keeps the terms of the policy under which it was issued, but
+ * the expiry margin applies to all.
+ */
 public record Policy(
     @JsonPropertyDescription("Fixed once money has been deposited.") Currency currency,
     AllowanceLimits allowanceLimits,
@@ -18,7 +24,12 @@ public record Policy(
         @Nullable Guarantee guarantee,
     @JsonPropertyDescription(
             "Whether allowances come with sealing tickets. Absent means false, and in an update, unchanged.")
-        @Nullable Boolean sealingTickets) {
+        @Nullable Boolean sealingTickets,
+    @JsonPropertyDescription(
+            "How long after its upload deadline a payment still settles, and escrow returns. Absent means 24 hours, and in an update, unchanged.")
+        @Nullable Long expiryMarginMillis) {
+  private static final long MIN_EXPIRY_MARGIN_MILLIS = 1_000;
+
   /** The first policy of a bank created before sealing tickets, whose sellers may not read them. */
   public static final Policy DEFAULT_WITHOUT_TICKETS =
       new Policy(new Currency("EUR", 2), AllowanceLimits.DEFAULT, TimeUnit.DAYS.toMillis(90), null);
@@ -31,6 +42,13 @@ public record Policy(
     Validation.require("allowance_limits", allowanceLimits);
     Protocol.requireRange(
         "retention_millis", retentionMillis, 0, AllowanceLimits.MAX_DURATION_MILLIS);
+    if (expiryMarginMillis != null) {
+      Protocol.requireRange(
+          "expiry_margin_millis",
+          expiryMarginMillis,
+          MIN_EXPIRY_MARGIN_MILLIS,
+          AllowanceLimits.MAX_DURATION_MILLIS);
+    }
   }
 
   public Policy(
@@ -38,7 +56,7 @@ public record Policy(
       AllowanceLimits allowanceLimits,
       long retentionMillis,
       @Nullable Guarantee guarantee) {
-    this(currency, allowanceLimits, retentionMillis, guarantee, null);
+    this(currency, allowanceLimits, retentionMillis, guarantee, null, null);
   }
 
   public boolean hasSealingTickets() {
@@ -46,18 +64,37 @@ public record Policy(
   }
 
   public Policy withSealingTickets(@Nullable Boolean isEnabled) {
-    return new Policy(currency, allowanceLimits, retentionMillis, guarantee, isEnabled);
+    return new Policy(
+        currency, allowanceLimits, retentionMillis, guarantee, isEnabled, expiryMarginMillis);
   }
 
   public Policy withAllowanceLimits(AllowanceLimits limits) {
-    return new Policy(currency, limits, retentionMillis, guarantee, sealingTickets);
+    return new Policy(
+        currency, limits, retentionMillis, guarantee, sealingTickets, expiryMarginMillis);
   }
 
   public Policy withRetentionMillis(long millis) {
-    return new Policy(currency, allowanceLimits, millis, guarantee, sealingTickets);
+    return new Policy(
+        currency, allowanceLimits, millis, guarantee, sealingTickets, expiryMarginMillis);
   }
 
   public Policy withGuarantee(Guarantee newGuarantee) {
-    return new Policy(currency, allowanceLimits, retentionMillis, newGuarantee, sealingTickets);
+    return new Policy(
+        currency,
+        allowanceLimits,
+        retentionMillis,
+        newGuarantee,
+        sealingTickets,
+        expiryMarginMillis);
+  }
+
+  @JsonIgnore
+  public long getEffectiveExpiryMarginMillis() {
+    return Objects.requireNonNullElse(expiryMarginMillis, Allowance.DEFAULT_EXPIRY_MARGIN_MILLIS);
+  }
+
+  public Policy withExpiryMarginMillis(@Nullable Long millis) {
+    return new Policy(
+        currency, allowanceLimits, retentionMillis, guarantee, sealingTickets, millis);
   }
 }

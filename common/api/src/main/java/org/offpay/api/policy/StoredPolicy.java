@@ -15,7 +15,8 @@ public record StoredPolicy(
     @Nullable Guarantee guarantee,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean sealingTickets,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LostVersions lostVersions,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean currencyConfirmed) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean currencyConfirmed,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long expiryMarginMillis) {
   /**
    * The versions that a repeated update may name, from {@code start} to before {@code end}. A
    * restore continues at version {@code end}, so no new update names one of them.
@@ -31,7 +32,8 @@ public record StoredPolicy(
         policy.guarantee(),
         policy.sealingTickets(),
         lostVersions,
-        isCurrencyConfirmed ? null : false);
+        isCurrencyConfirmed ? null : false,
+        policy.expiryMarginMillis());
   }
 
   /** Returns version 0, which depends on the release that created the bank. */
@@ -40,7 +42,8 @@ public record StoredPolicy(
   }
 
   public Policy toPolicy() {
-    return new Policy(currency, allowanceLimits, retentionMillis, guarantee, sealingTickets);
+    return new Policy(
+        currency, allowanceLimits, retentionMillis, guarantee, sealingTickets, expiryMarginMillis);
   }
 
   public boolean hasConfirmedCurrency() {
@@ -82,7 +85,12 @@ public record StoredPolicy(
     boolean keepsLimits =
         next.equals(
             new Policy(
-                next.currency(), allowanceLimits, retentionMillis, guarantee, sealingTickets));
+                next.currency(),
+                allowanceLimits,
+                retentionMillis,
+                guarantee,
+                sealingTickets,
+                expiryMarginMillis));
     return of(
         next,
         confirmsCurrency && keepsLimits ? lostVersions : null,

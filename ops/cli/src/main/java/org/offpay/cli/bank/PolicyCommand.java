@@ -63,6 +63,13 @@ final class PolicyCommand extends BankApiCommand {
   private @Nullable Long retentionMillis;
 
   @Option(
+      names = "--expiry-margin",
+      paramLabel = "DURATION",
+      converter = DurationText.class,
+      description = "From upload deadline to the return of escrow, for issued allowances too.")
+  private @Nullable Long expiryMarginMillis;
+
+  @Option(
       names = "--currency",
       paramLabel = "CODE",
       description = "An ISO 4217 code. Set it before the first deposit.")
@@ -153,7 +160,7 @@ final class PolicyCommand extends BankApiCommand {
 
   private boolean hasLimitOptions() {
     return hasAmountOptions()
-        || Stream.of(serials, lifetime, grace, retentionMillis, sealingTickets)
+        || Stream.of(serials, lifetime, grace, retentionMillis, expiryMarginMillis, sealingTickets)
             .anyMatch(Objects::nonNull);
   }
 
@@ -186,7 +193,8 @@ final class PolicyCommand extends BankApiCommand {
                 bank.resolveWallet(guarantee.wallet).wallet(),
                 currency.parseAmount(guarantee.allowanceCap),
                 currency.parseAmount(guarantee.payeeCap)),
-        sealingTickets == null ? policy.sealingTickets() : sealingTickets);
+        sealingTickets == null ? policy.sealingTickets() : sealingTickets,
+        expiryMarginMillis == null ? policy.expiryMarginMillis() : expiryMarginMillis);
   }
 
   private static @Nullable Long parseCap(String text, Currency currency) {
@@ -219,6 +227,7 @@ final class PolicyCommand extends BankApiCommand {
         .addRow("Serials", formatRange(limits.serialCount(), String::valueOf))
         .addRow("Lifetime", formatRange(limits.lifetimeMillis(), DurationText::formatMillis))
         .addRow("Grace", formatRange(limits.graceMillis(), DurationText::formatMillis))
+        .addRow("Expiry margin", DurationText.formatMillis(policy.getEffectiveExpiryMarginMillis()))
         .addRow("Sealing tickets", policy.hasSealingTickets() ? "on" : "off")
         .addRow("Retention", DurationText.formatMillis(policy.retentionMillis()))
         .addRow(

@@ -75,16 +75,12 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
   private final Executor largeRequests;
   private final SerialRequestDecoder decoder;
   private final ByteBudget budget;
-  private final PipeliningTimer pipeliningTimer;
 
   /** That of the current exchange. While its handler runs, it outlasts the connection. */
   private ByteBudget.Lease lease;
 
   /** Also true while a complete upload waits for admission. */
   private boolean isHandlerRunning;
-
-  /** Whether a complete request waits in {@link #largeRequests}. */
-  private boolean isHandlerQueued;
 
   /** From its accepted head until its response has been written. */
   private @Nullable ServerRequest request;
@@ -105,7 +101,7 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
    * Set from the upload's first wait for admission until its handler has run, or its body is
    * discarded.
    */
-  private @Nullable AdmissionTimer admissionTimer;
+  private boolean isDelayed;
 
   /** The length of the upload whose handler runs, until its client's disconnect is recorded. */
   private int runningUploadBytes;
@@ -141,10 +137,6 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
     this.largeRequests = largeRequests;
     this.budget = budget;
     lease = budget.createLease(WorkClass.READ);
-    pipeliningTimer =
-        new PipeliningTimer(
-            channel.eventLoop(), table.getMetrics().pipeliningTimers, this::hasWaitingInput);
-    decoder.waitListener = pipeliningTimer::recordWaitingInput;
   }
 
   EventLoop getEventLoop() {
@@ -153,11 +145,6 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
 
   boolean isInputOpen() {
     return channel.isOpen() && !decoder.isInputEnded() && !hasWriteFailed;
-  }
-
-  long getUnreadNanos() {
-    return Math.max(
-        pipeliningTimer.getWaitNanos(), admissionTimer == null ? 0 : admissionTimer.getWaitNanos());
   }
 
   SSLSession getTlsSession() {
@@ -354,11 +341,7 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void delayUpload(boolean isLast) {
-    if (admissionTimer == null) {
-      admissionTimer = new AdmissionTimer();
-      table.getMetrics().delayedUploads.add(admissionTimer);
-    }
-    admissionTimer.setWaiting(true);
+    setDelayed(true);
     isAwaitingAdmission = true;
     lease.preventEviction();
     decoder.pauseDecoding();
@@ -367,11 +350,10 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
     isHandlerRunning = isLast;
   }
 
-  private void clearAdmissionTimer() {
-    if (admissionTimer != null) {
-      pipeliningTimer.recordAdmission(admissionTimer.getWaitNanos());
-      table.getMetrics().delayedUploads.remove(admissionTimer);
-      admissionTimer = null;
+  private void setDelayed(boolean isDelayedNow) {
+    if (isDelayed != isDelayedNow) {
+      isDelayed = isDelayedNow;
+      table.getMetrics().delayedUploadCount.addAndGet(isDelayedNow ? 1 : -1);
     }
   }
 
@@ -382,7 +364,7 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
     }
     int length =
         body.getLength() + (unadmittedPrefix == null ? 0 : unadmittedPrefix.readableBytes());
-    if (admissionTimer != null && length == previousLength && !decoder.isPaused()) {
+    if (isDelayed && length == previousLength && !decoder.isPaused()) {
       closeSocket();
       return;
     }
@@ -403,31 +385,16 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
       handleFailure(e);
     }
     if (!isAwaitingAdmission && !isLast) {
-      if (admissionTimer != null) {
-        admissionTimer.setWaiting(false);
-      }
-      resumeDecoding();
-    }
-  }
 
-  private void resumeDecoding() {
-    if (!channel.config().isAutoRead()) {
-      pipeliningTimer.recordResumption();
+      decoder.resumeDecoding(channel);
     }
-    decoder.resumeDecoding(channel);
-  }
-
-  private boolean hasWaitingInput() {
-    return isHandlerQueued
-        || (isAwaitingAdmission && body != null)
-        || (channel.isOpen() && decoder.isPaused() && decoder.hasBufferedBytes(channel));
   }
 
   private void discardBody() {
     ReferenceCountUtil.release(unadmittedPrefix);
     unadmittedPrefix = null;
     body = null;
-    clearAdmissionTimer();
+    setDelayed(false);
     lease.release();
   }
 
@@ -467,7 +434,7 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
       table.markBusy(this);
     }
     if (bytes.length > MAX_SMALL_BODY_BYTES) {
-      isHandlerQueued = true;
+
       largeRequests.execute(() -> runHandler(completeRequest, bytes));
     } else {
       runHandler(completeRequest, bytes);
@@ -480,9 +447,7 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
     } catch (RuntimeException e) {
       handleFailure(e);
     }
-    clearAdmissionTimer();
-    isHandlerQueued = false;
-    pipeliningTimer.stopIfCaughtUp();
+    setDelayed(false);
   }
 
   private void handleFailure(RuntimeException error) {
@@ -624,7 +589,7 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
     }
     if (isKeepAlive) {
       if (!isReading) {
-        resumeDecoding();
+        decoder.resumeDecoding(channel);
       }
     } else if (isReading && isInputOpen()) {
       isLingering = true;

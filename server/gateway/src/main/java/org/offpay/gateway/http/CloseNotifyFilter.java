@@ -56,9 +56,7 @@ final class CloseNotifyFilter extends ChannelDuplexHandler {
       withheld.release();
       withheld = rest;
     }
-    if (decoder.isPaused() && withheld.isReadable()) {
-      decoder.waitListener.run();
-    }
+
     if (withheld.readableBytes() > MAX_RECORD_LENGTH) {
       context.channel().config().setAutoRead(false);
     }

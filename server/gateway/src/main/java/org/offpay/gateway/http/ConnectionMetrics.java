@@ -9,8 +9,7 @@ import io.micrometer.core.instrument.Tags;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 
@@ -30,10 +29,7 @@ final class ConnectionMetrics {
   final DisconnectSources disconnectSources = new DisconnectSources(System::nanoTime);
 
   /** The uploads that have waited for the byte budget, and that no handler has got yet. */
-  final Set<AdmissionTimer> delayedUploads = ConcurrentHashMap.newKeySet();
-
-  /** Those of the connections whose input waits behind an earlier request. */
-  final Set<PipeliningTimer> pipeliningTimers = ConcurrentHashMap.newKeySet();
+  final AtomicInteger delayedUploadCount = new AtomicInteger();
 
   private final MeterRegistry registry;
   private final Tags tags;

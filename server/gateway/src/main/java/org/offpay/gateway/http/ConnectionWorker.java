@@ -12,7 +12,6 @@ import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
 import io.netty.util.concurrent.PromiseCombiner;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -33,9 +32,6 @@ final class ConnectionWorker {
   /** A turn reads at most four TLS records of one connection. */
   private static final RecvByteBufAllocator READ_BUFFERS =
       new FixedRecvByteBufAllocator(16 << 10).maxMessagesPerRead(4);
-
-  /** The longest upload takes 17 turns, and a poll returns at first only 4,096 sockets. */
-  private static final int DRAIN_POLL_COUNT = 24;
 
   private final EventLoop eventLoop;
   private final Optional<Supplier<SslContext>> tls;
@@ -103,12 +99,6 @@ final class ConnectionWorker {
             }
           }
         });
-  }
-
-  /** Completes once the uploads that are in the sockets now have a handler or a running timer. */
-  CompletableFuture<Void> probeInput() {
-    return EventLoops.awaitPolls(eventLoop, DRAIN_POLL_COUNT)
-        .thenRunAsync(() -> {}, task -> eventLoop.execute(() -> largeRequests.execute(task)));
   }
 
   /** Closes each connection once its request in progress is answered. */

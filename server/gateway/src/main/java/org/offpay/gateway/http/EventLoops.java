@@ -11,7 +11,6 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
@@ -55,16 +54,6 @@ public final class EventLoops implements AutoCloseable {
 
   public List<EventLoop> listLoops() {
     return loops;
-  }
-
-  /** Completes on {@code loop} once it has served its sockets {@code pollCount} more times. */
-  public static CompletableFuture<Void> awaitPolls(EventLoop loop, int pollCount) {
-    CompletableFuture<Void> result = CompletableFuture.completedFuture(null);
-    for (int count = 0; count <= pollCount; count++) {
-      // Unlike an executed task, a scheduled one runs only after the next poll.
-      result = result.thenRunAsync(() -> {}, task -> loop.schedule(task, 0, TimeUnit.NANOSECONDS));
-    }
-    return result;
   }
 
   @Override

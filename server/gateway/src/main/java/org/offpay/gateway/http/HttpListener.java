@@ -14,11 +14,9 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.DoublePredicate;
-import java.util.stream.LongStream;
 import org.offpay.cluster.config.Address;
 import org.offpay.gateway.budget.ByteBudget;
 import org.offpay.gateway.http.ConnectionMetrics.DropReason;
@@ -118,21 +116,6 @@ public final class HttpListener implements AutoCloseable {
     isOverloaded = condition;
   }
 
-  /** Returns the longest wait of an upload that no handler has got yet. */
-  public long getMaxUnreadNanos() {
-    return LongStream.concat(
-            metrics.delayedUploads.stream().mapToLong(AdmissionTimer::getWaitNanos),
-            metrics.pipeliningTimers.stream().mapToLong(PipeliningTimer::getWaitNanos))
-        .max()
-        .orElse(0);
-  }
-
-  /** See {@link ConnectionWorker#probeInput}. */
-  public CompletableFuture<Void> probeInput() {
-    return CompletableFuture.allOf(
-        workers.stream().map(ConnectionWorker::probeInput).toArray(CompletableFuture<?>[]::new));
-  }
-
   int getConnectionCount() {
     return workers.stream().mapToInt(ConnectionWorker::getConnectionCount).sum();
   }
@@ -154,7 +137,7 @@ public final class HttpListener implements AutoCloseable {
   /** The clients of uploads that wait for the byte budget may have left. */
   private void drainDelayedUploads() {
     long deadlineNanos = System.nanoTime() + DRAIN_TIMEOUT.toNanos();
-    for (int count; (count = metrics.delayedUploads.size()) > 0; ) {
+    for (int count; (count = metrics.delayedUploadCount.get()) > 0; ) {
       if (System.nanoTime() - deadlineNanos >= 0) {
         logger.error("Stopping discards {} uploads that were not read in time", count);
         return;

@@ -44,9 +44,6 @@ final class SerialRequestDecoder extends HttpRequestDecoder {
     }
   }
 
-  /** Runs whenever input has to wait because decoding is paused. */
-  Runnable waitListener = () -> {};
-
   private final FieldCounter fieldCounter;
   private boolean isPaused;
   private volatile boolean isInputEnded;
@@ -110,7 +107,7 @@ final class SerialRequestDecoder extends HttpRequestDecoder {
       throws Exception {
     if (isPaused) {
       context.channel().config().setAutoRead(false);
-      waitListener.run();
+
       return;
     }
     super.decode(context, input, output);

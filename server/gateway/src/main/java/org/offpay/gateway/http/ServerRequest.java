@@ -72,13 +72,6 @@ public final class ServerRequest {
     connection.reserveBytes(byteCount);
   }
 
-  /**
-   * Returns how long an upload has waited for the byte budget or its turn. Call it in the handler.
-   */
-  public long getUnreadNanos() {
-    return connection.getUnreadNanos();
-  }
-
   /** Requires a listener with TLS. */
   public SSLSession getTlsSession() {
     return connection.getTlsSession();

@@ -87,11 +87,6 @@ public final class UploadHandler implements RequestHandler {
           }
 
           @Override
-          public long getUnreadNanos() {
-            return request.getUnreadNanos();
-          }
-
-          @Override
           public void watchRefusal(int byteCount, Runnable unreadHandler) {
             request.watchRefusal(byteCount, unreadHandler);
           }

@@ -8,13 +8,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
-import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
 import org.offpay.gateway.budget.ByteBudget;
 import org.offpay.gateway.budget.WorkClass;
-import org.offpay.gateway.spool.CopiedPacket;
 import org.offpay.gateway.spool.Partition;
 import org.offpay.gateway.spool.RemoteCopies;
 import org.offpay.gateway.spool.Spool;
@@ -51,8 +46,8 @@ public final class PacketPipeline implements AutoCloseable {
   private static final long OVERLOAD_RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final double MAX_IDLE_BACKLOG_SECONDS = 0.02;
 
-  /** Refused packets wait for as long as an overload lasts, which must not hold expiry. */
-  static final long MAX_REFUSED_HOLD_NANOS = TimeUnit.MINUTES.toNanos(4);
+  /** A process that has not run for this long was paused. */
+  private static final long MIN_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** Checks this far apart show that uploads arrive faster than the scheduler can refuse them. */
   private static final long MAX_CHECK_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
@@ -68,7 +63,7 @@ public final class PacketPipeline implements AutoCloseable {
      * Takes one result for each packet, in order.
      *
      * @param retryAfterSeconds 0 unless a packet was refused. A {@code RETRY} without it means that
-     *     the packet is still in progress, or late while expiry is held.
+     *     the packet is still in progress, or a copy that its shard had no time to look up.
      */
     void handleResults(List<UploadResult> results, long retryAfterSeconds);
 
@@ -83,11 +78,6 @@ public final class PacketPipeline implements AutoCloseable {
      */
     default void watchRefusal(int byteCount, Runnable unreadHandler) {}
 
-    /** Returns how long the gateway has left the upload unread, by which it is backdated. */
-    default long getUnreadNanos() {
-      return 0;
-    }
-
     /** Returns the time after which the client gets the results that are ready, within 0.1 s. */
     default long getTimeoutMillis() {
       return DEFAULT_TIMEOUT_MILLIS;
@@ -98,22 +88,20 @@ public final class PacketPipeline implements AutoCloseable {
   final Spool spool;
   final RemoteCopies copies;
   final PacketMetrics metrics;
-  final ShardTimes shardTimes = new ShardTimes();
 
   private final ShardClient client;
   private final ByteBudget budget;
   private final DocumentConfirmer confirmer;
   private final PacketScheduler packets;
   private final RetryAfterScheduler retrySchedule;
-  private final BacklogReporter reporter;
-  private final ArrivalTimeEstimator arrivalTimes;
+  private final ShardProber prober;
 
   /** The uploads that still own packets. Guarded by this. */
   private final Set<Upload> uploads = new LinkedHashSet<>();
 
-  private volatile LongSupplier maxUnreadNanos = () -> 0;
   private volatile long lastOverloadNanos;
   private volatile long lastCheckNanos;
+  private volatile long lastLagQueryNanos;
   private volatile double backlogRatio;
   private volatile boolean isBudgetFull;
   private volatile boolean isStopping;
@@ -125,7 +113,6 @@ public final class PacketPipeline implements AutoCloseable {
 
   /** Creates the pipeline and starts to replay {@code spool} through it. */
   public PacketPipeline(
-      int gatewayId,
       Cluster cluster,
       Workers workers,
       PacketCrypto crypto,
@@ -149,13 +136,11 @@ public final class PacketPipeline implements AutoCloseable {
             crypto,
             new VerdictTable(cacheCapacity),
             confirmer,
-            shardTimes,
             metrics,
             this::recordOverload);
-    arrivalTimes = new ArrivalTimeEstimator(scheduler.getNowNanos());
     retrySchedule = new RetryAfterScheduler(scheduler.getNowNanos());
-    reporter = new BacklogReporter(gatewayId, client, shardTimes, this::findOldestReceivedAtNanos);
-    Gauge.builder("offpay.gateway.unreachable.shards", reporter::countUnreachableShards)
+    prober = new ShardProber(client);
+    Gauge.builder("offpay.gateway.unreachable.shards", prober::countUnreachableShards)
         .register(registry);
     Gauge.builder("offpay.gateway.crypto.backlog", packets::getBacklogSeconds)
         .baseUnit("seconds")
@@ -175,15 +160,8 @@ public final class PacketPipeline implements AutoCloseable {
       sender.handleResults(List.of(), 0);
       return;
     }
-    Upload upload;
+    Upload upload = new Upload(this, uploadedPackets, sender);
     synchronized (this) {
-      upload =
-          new Upload(
-              this,
-              uploadedPackets,
-              sender,
-              arrivalTimes.findEarliestArrivalNanos(
-                  scheduler.getNowNanos(), sender.getUnreadNanos()));
       uploads.add(upload);
     }
     if (isStopping) {
@@ -193,16 +171,6 @@ public final class PacketPipeline implements AutoCloseable {
     } else {
       packets.submitPackets(upload.submission);
     }
-  }
-
-  /** {@code source} gives the longest {@link Sender#getUnreadNanos} of the uploads yet to come. */
-  public void setUnreadTimeSource(LongSupplier source) {
-    maxUnreadNanos = source;
-  }
-
-  /** See {@link ArrivalTimeEstimator#inputProbe}. */
-  public void setInputProbe(Supplier<CompletableFuture<?>> probe) {
-    arrivalTimes.inputProbe = probe;
   }
 
   /**
@@ -225,9 +193,12 @@ public final class PacketPipeline implements AutoCloseable {
    */
   public boolean isLagging() {
     long nowNanos = scheduler.getNowNanos();
-    return isOverloaded()
-        && nowNanos - lastCheckNanos > MAX_CHECK_GAP_NANOS
-        && !arrivalTimes.isDraining(nowNanos);
+    if (nowNanos - lastLagQueryNanos >= MIN_PAUSE_NANOS
+        && nowNanos - lastCheckNanos >= MIN_PAUSE_NANOS) {
+      lastCheckNanos = nowNanos;
+    }
+    lastLagQueryNanos = nowNanos;
+    return isOverloaded() && nowNanos - lastCheckNanos > MAX_CHECK_GAP_NANOS;
   }
 
   /** Returns the {@code Retry-After}, in seconds, of an upload that got no lease. */
@@ -243,22 +214,11 @@ public final class PacketPipeline implements AutoCloseable {
     return client.getBatchingDelayNanos(PacketScheduler.BATCH_LEAD_NANOS + leadNanos);
   }
 
-  /** Replays packets that another machine keeps, and returns whether each is decided or late. */
-  public CompletableFuture<Boolean> replayCopies(List<CopiedPacket> copiedPackets) {
-    if (copiedPackets.isEmpty()) {
-      return CompletableFuture.completedFuture(true);
-    }
-    CompletableFuture<Boolean> result = new CompletableFuture<>();
-    Submission replay =
-        new Submission(
-            copiedPackets.stream().map(CopiedPacket::packet).toList(),
-            scheduler.getNowNanos(),
-            Submission.NO_TIMEOUT,
-            completed -> result.complete(!completed.hasDeferredPackets()));
-    replay.minReceivedAtMillis =
-        copiedPackets.stream().mapToLong(CopiedPacket::minReceivedAtMillis).toArray();
-    packets.submitPackets(replay);
-    return result;
+  /** Replays packets that another machine keeps, and returns whether each is decided. */
+  public CompletableFuture<Boolean> replayCopies(List<byte[]> copiedPackets) {
+    return copiedPackets.isEmpty()
+        ? CompletableFuture.completedFuture(true)
+        : submitReplay(copiedPackets).thenApply(replay -> !replay.hasDeferredPackets());
   }
 
   public ByteBudget getBudget() {
@@ -286,16 +246,11 @@ public final class PacketPipeline implements AutoCloseable {
   }
 
   /** Gives refused packets, whose sender has missed the refusal, the priority of a hang-up. */
-  void spoolUnreadRefusal(List<byte[]> refusedPackets, long receivedAtNanos) {
+  void spoolUnreadRefusal(List<byte[]> refusedPackets) {
     ByteBudget.Lease lease = budget.createLease(WorkClass.UPLOAD);
     lease.forceResize((long) refusedPackets.size() * PacketHeader.PACKET_LENGTH);
     spool
-        .appendPackets(
-            Partition.UNOPENED,
-            refusedPackets,
-            receivedAtNanos,
-            shardTimes.findLowerBoundMillis(Partition.UNOPENED, receivedAtNanos),
-            Spool.Limit.DISK)
+        .appendPackets(Partition.UNOPENED, refusedPackets, Spool.Limit.DISK)
         .thenRun(lease::release);
   }
 
@@ -313,28 +268,21 @@ public final class PacketPipeline implements AutoCloseable {
   }
 
   /** Submits at least one packet that must not be shed, and completes when each has a result. */
-  CompletableFuture<Submission> submitReplay(
-      List<byte[]> replayedPackets,
-      long receivedAtNanos,
-      ToLongFunction<byte[]> minReceivedAtMillis) {
+  CompletableFuture<Submission> submitReplay(List<byte[]> replayedPackets) {
     CompletableFuture<Submission> completion = new CompletableFuture<>();
     Submission replay =
         new Submission(
-            replayedPackets, receivedAtNanos, Submission.NO_TIMEOUT, completion::complete);
-    replay.spooledMinReceivedAtMillis = minReceivedAtMillis;
+            replayedPackets, scheduler.getNowNanos(), Submission.NO_TIMEOUT, completion::complete);
     packets.submitPackets(replay);
     return completion;
   }
 
   private void recordOverload() {
-    long nowNanos = scheduler.getNowNanos();
-    lastOverloadNanos = nowNanos;
-    arrivalTimes.recordOverload(nowNanos);
+    lastOverloadNanos = scheduler.getNowNanos();
   }
 
   private void checkTimeouts() {
     lastCheckNanos = scheduler.getNowNanos();
-    arrivalTimes.findEarliestArrivalNanos(scheduler.getNowNanos());
     packets.refuseOverdueTasks();
     boolean wasClosing = isClosing;
     // A failover soon gives its shard's packets a verdict or pending, which is worth the wait.
@@ -364,9 +312,8 @@ public final class PacketPipeline implements AutoCloseable {
   }
 
   private boolean isBacklogOld() {
-    long nowNanos = scheduler.getNowNanos();
-    long oldestNanos = spool.findOldestReceivedAtNanos(List.of(Partition.UNOPENED), nowNanos);
-    return spool.getAdoptedBytes() > 0 || nowNanos - oldestNanos > URGENT_BACKLOG_NANOS;
+    return spool.getAdoptedBytes() > 0
+        || spool.getAgeNanos(Partition.UNOPENED) > URGENT_BACKLOG_NANOS;
   }
 
   private void logDiscardedPackets(long loggedCount) {
@@ -382,15 +329,11 @@ public final class PacketPipeline implements AutoCloseable {
   }
 
   private CompletableFuture<List<byte[]>> replayPackets(
-      Partition partition,
-      List<byte[]> spooledPackets,
-      long receivedAtNanos,
-      ToLongFunction<byte[]> minReceivedAtMillis) {
+      Partition partition, List<byte[]> spooledPackets) {
     if (spooledPackets.isEmpty()) {
       return CompletableFuture.completedFuture(spooledPackets);
     }
-    return submitReplay(spooledPackets, receivedAtNanos, minReceivedAtMillis)
-        .thenCompose(replay -> moveUndecided(replay, partition));
+    return submitReplay(spooledPackets).thenCompose(replay -> moveUndecided(replay, partition));
   }
 
   /**
@@ -409,73 +352,30 @@ public final class PacketPipeline implements AutoCloseable {
                 remainders.add(CompletableFuture.completedFuture(group));
                 return;
               }
-              long lowerBoundMillis =
-                  shardTimes.findLowerBoundMillis(awaited, replay.receivedAtNanos);
-              group.stream()
-                  .collect(
-                      Collectors.groupingBy(
-                          packet ->
-                              Math.max(
-                                  lowerBoundMillis,
-                                  replay.spooledMinReceivedAtMillis.applyAsLong(packet))))
-                  .forEach(
-                      (minReceivedAtMillis, moved) ->
-                          remainders.add(
-                              spool
-                                  .appendPackets(
-                                      awaited,
-                                      moved,
-                                      replay.receivedAtNanos,
-                                      minReceivedAtMillis,
-                                      limit)
-                                  .thenCombine(
-                                      source.equals(Partition.UNOPENED)
-                                          ? copyMovedPackets(awaited, moved, minReceivedAtMillis)
-                                          : CompletableFuture.completedFuture(false),
-                                      (isDurable, isCopied) -> isDurable)
-                                  .thenApply(isDurable -> isDurable ? List.of() : moved)));
+              remainders.add(
+                  spool
+                      .appendPackets(awaited, group, limit)
+                      .thenCombine(
+                          source.equals(Partition.UNOPENED)
+                              ? copyMovedPackets(awaited, group)
+                              : CompletableFuture.completedFuture(false),
+                          (isDurable, isCopied) -> isDurable)
+                      .thenApply(isDurable -> isDurable ? List.of() : group));
             });
     return Futures.collectResults(remainders)
         .thenApply(parts -> parts.stream().flatMap(List::stream).toList());
   }
 
   /** Replaces the copy that packets have in {@link Partition#UNOPENED}. The result never fails. */
-  private CompletableFuture<Boolean> copyMovedPackets(
-      Partition target, List<byte[]> moved, long minReceivedAtMillis) {
+  private CompletableFuture<Boolean> copyMovedPackets(Partition target, List<byte[]> moved) {
     return CompletableFuture.completedFuture(target)
         .thenComposeAsync(
             partition ->
                 spool.hasRoom(partition, List.of(), Spool.Limit.CAPACITY)
-                    ? copies.storePackets(partition, moved, minReceivedAtMillis)
+                    ? copies.storePackets(partition, moved)
                     : CompletableFuture.completedFuture(false),
             scheduler)
         .exceptionally(error -> false);
-  }
-
-  /** Reads the uploads, the spool and the copies in the order in which they take over a packet. */
-  long findOldestReceivedAtNanos(int shard) {
-    long nowNanos = scheduler.getNowNanos();
-    long uploadAgeNanos = computeUploadHoldNanos(shard, nowNanos);
-    long refusedAgeNanos =
-        nowNanos - spool.findOldestReceivedAtNanos(List.of(Partition.REFUSED), nowNanos);
-    long ageNanos = Math.max(uploadAgeNanos, Math.min(refusedAgeNanos, MAX_REFUSED_HOLD_NANOS));
-    long spooledNanos =
-        spool.findOldestReceivedAtNanos(
-            List.of(Partition.UNOPENED, Partition.UNCONFIRMED, new Partition(shard)),
-            nowNanos - ageNanos);
-    return copies.holdsExpiry(shard) ? nowNanos - Spool.UNKNOWN_AGE_NANOS : spooledNanos;
-  }
-
-  private synchronized long computeUploadHoldNanos(int shard, long nowNanos) {
-    long holdNanos =
-        nowNanos - arrivalTimes.findEarliestArrivalNanos(nowNanos, maxUnreadNanos.getAsLong());
-    for (Upload upload : uploads) {
-      long ageNanos = nowNanos - upload.submission.receivedAtNanos;
-      if (ageNanos > holdNanos) {
-        holdNanos = Math.max(holdNanos, Math.min(ageNanos, upload.getMaxHoldNanos(shard)));
-      }
-    }
-    return holdNanos;
   }
 
   private synchronized List<Upload> copyUploads() {
@@ -490,7 +390,7 @@ public final class PacketPipeline implements AutoCloseable {
   /** Spools the packets in progress. Close the listeners first. */
   @Override
   public void close() {
-    reporter.stop();
+    prober.stop();
     prepareStop();
     isClosing = true;
     long deadlineMillis = scheduler.getNowMillis() + 2 * DEFAULT_TIMEOUT_MILLIS;

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.offpay.cluster.monitoring.StageTimers.Stage;
 import org.offpay.crypto.keyring.OnlineKeys;
@@ -37,7 +36,6 @@ record PacketProcessor(
     Workers workers,
     PacketCrypto crypto,
     DocumentConfirmer confirmer,
-    ShardTimes shardTimes,
     BiConsumer<List<PacketTask>, OnlineKeys> resultHandler,
     Runnable overloadListener,
     PacketMetrics metrics) {
@@ -51,22 +49,11 @@ record PacketProcessor(
 
   private static final int SIGNATURE_MICROS = 10;
 
-  /** A gateway that has just started repeats withheld payments until it knows the shard's time. */
-  private static final long REPORT_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
-  /**
-   * Verified payments for one call.
-   *
-   * @param acceptsWithheld false for payments that were withheld, but may have arrived in time
-   */
+  /** Verified payments for one call. */
   private record ShardBatch(
-      int shard,
-      PaymentSource source,
-      boolean acceptsWithheld,
-      List<PacketTask> tasks,
-      List<Verified> payments) {
-    ShardBatch(int shard, PaymentSource source, boolean acceptsWithheld) {
-      this(shard, source, acceptsWithheld, new ArrayList<>(), new ArrayList<>());
+      int shard, PaymentSource source, List<PacketTask> tasks, List<Verified> payments) {
+    ShardBatch(int shard, PaymentSource source) {
+      this(shard, source, new ArrayList<>(), new ArrayList<>());
     }
   }
 
@@ -120,7 +107,7 @@ record PacketProcessor(
           tasks.get(index).submission.hasSender() ? PaymentSource.UPLOAD : PaymentSource.REPLAY;
       int slot = source == PaymentSource.UPLOAD ? shard : shardCount + shard;
       if (batches[slot] == null) {
-        batches[slot] = new ShardBatch(shard, source, /* acceptsWithheld= */ true);
+        batches[slot] = new ShardBatch(shard, source);
       }
       batches[slot].tasks().add(tasks.get(index));
       batches[slot].payments().add(payment);
@@ -162,7 +149,7 @@ record PacketProcessor(
             batch.shard(),
             body.array(),
             batch.source(),
-            batch.acceptsWithheld(),
+            /* acceptsDeferred= */ true,
             SHARD_TIMEOUT_MILLIS)
         .whenComplete(
             (decisions, error) -> {
@@ -182,16 +169,7 @@ record PacketProcessor(
   }
 
   private void signDecisions(ShardBatch batch, long[] decisions, long responseNanos) {
-    for (int index = 0; index < decisions.length; index++) {
-      if (Decision.isWithheld(decisions[index])
-          && shardTimes.awaitsResponse(batch.tasks().get(index), batch.shard(), responseNanos)) {
-        cluster
-            .getShardClient()
-            .getScheduler()
-            .scheduleTask(() -> decidePayments(batch), REPORT_WAIT_NANOS);
-        return;
-      }
-    }
+
     if (!cluster.hasConfirmedKeys()) {
       deferTasks(batch.tasks(), new Partition(batch.shard()));
       return;
@@ -200,27 +178,12 @@ record PacketProcessor(
     OnlineKeys keys = known.keys();
     List<PacketTask> signed = new ArrayList<>(decisions.length);
     List<PacketTask> unconfirmed = new ArrayList<>();
-    ShardBatch timely = new ShardBatch(batch.shard(), batch.source(), /* acceptsWithheld= */ false);
+
     for (int index = 0; index < decisions.length; index++) {
       PacketTask task = batch.tasks().get(index);
       if (decisions[index] == Decision.DEFERRED) {
-        // Only its sender needs the verdict, so each copy of it is released like a late one.
-        task.verdict = PacketTask.WITHHELD;
-        task.uploadDeadlineMillis = Long.MIN_VALUE;
-        task.awaitedPartition = new Partition(batch.shard());
+        task.verdict = PacketTask.DEFERRED;
         signed.add(task);
-        continue;
-      }
-      if (Decision.isWithheld(decisions[index])) {
-        task.uploadDeadlineMillis = Decision.getUploadDeadlineMillis(decisions[index]);
-        if (shardTimes.isLate(task, batch.shard(), task.uploadDeadlineMillis)) {
-          task.verdict = PacketTask.WITHHELD;
-          task.awaitedPartition = new Partition(batch.shard());
-          signed.add(task);
-        } else {
-          timely.tasks().add(task);
-          timely.payments().add(batch.payments().get(index));
-        }
         continue;
       }
       Decision decision = Decision.unpack(decisions[index]);
@@ -240,9 +203,6 @@ record PacketProcessor(
     recordStage(Stage.SIGN, getNowNanos() - responseNanos);
     resultHandler.accept(signed, keys);
     confirmDocuments(unconfirmed, known);
-    if (!timely.tasks().isEmpty()) {
-      decidePayments(timely);
-    }
   }
 
   /**

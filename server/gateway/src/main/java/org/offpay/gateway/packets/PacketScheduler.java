@@ -31,7 +31,6 @@ final class PacketScheduler {
   private final VerdictTable cache;
   private final PacketMetrics metrics;
   private final PacketProcessor processor;
-  private final ShardTimes shardTimes;
 
   // Guarded by this.
   private final Map<PacketKey, PacketTask> startedTasks = new HashMap<>();
@@ -50,7 +49,6 @@ final class PacketScheduler {
       PacketCrypto crypto,
       VerdictTable cache,
       DocumentConfirmer confirmer,
-      ShardTimes shardTimes,
       PacketMetrics metrics,
       Runnable overloadListener) {
     this.cluster = cluster;
@@ -58,19 +56,12 @@ final class PacketScheduler {
     this.crypto = crypto;
     this.cache = cache;
     this.metrics = metrics;
-    this.shardTimes = shardTimes;
+
     scheduler = cluster.getShardClient().getScheduler();
     queue = new VerificationQueue(scheduler.getNowNanos(), overloadListener);
     processor =
         new PacketProcessor(
-            cluster,
-            workers,
-            crypto,
-            confirmer,
-            shardTimes,
-            this::finishTasks,
-            overloadListener,
-            metrics);
+            cluster, workers, crypto, confirmer, this::finishTasks, overloadListener, metrics);
   }
 
   /** Gives each packet a result. Nothing cancels the work. */
@@ -225,7 +216,7 @@ final class PacketScheduler {
     int generation = getGeneration(keys);
     long nowNanos = scheduler.getNowNanos();
     for (PacketTask task : tasks) {
-      if (task.verdict != null && task.verdict != PacketTask.WITHHELD) {
+      if (task.verdict != null && task.verdict != PacketTask.DEFERRED) {
         cache.storeVerdict(task.key, generation, task.verdict, nowNanos);
       }
     }
@@ -243,14 +234,7 @@ final class PacketScheduler {
 
   private void publishResult(PacketTask task, long nowNanos) {
     for (PacketTask copy = task; copy != null; copy = copy.nextCopy) {
-      if (task.verdict == PacketTask.WITHHELD
-          && !shardTimes.isLate(copy, task.awaitedPartition.id(), task.uploadDeadlineMillis)) {
-        // A timely copy has joined a late task. A replay of its file would join that again.
-        PacketTask timely = new PacketTask(copy.submission, copy.index, copy.key);
-        queueTasks(new ArrayDeque<>(List.of(timely)), nowNanos);
-      } else {
-        copy.submission.recordResult(copy.index, task.verdict, task.awaitedPartition, nowNanos);
-      }
+      copy.submission.recordResult(copy.index, task.verdict, task.awaitedPartition, nowNanos);
     }
   }
 }

@@ -7,10 +7,11 @@ import org.offpay.protocol.PacketHeader;
 /** A packet that missed the cache. One stage owns it at a time. */
 final class PacketTask {
   /**
-   * Stands for the verdict of a packet that arrived after its upload deadline while expiry is held.
-   * The gateway releases it like a decided one, and its sender must upload it again.
+   * Stands for the verdict of a possible copy that its shard had no time to look up. It cannot
+   * settle anew, so the gateway releases it like a decided one, and its sender must upload it
+   * again.
    */
-  static final byte[] WITHHELD = {};
+  static final byte[] DEFERRED = {};
 
   final Submission submission;
   final int index;
@@ -27,9 +28,6 @@ final class PacketTask {
 
   /** The payer's shard once the packet is verified, or -1. */
   volatile int shard = -1;
-
-  /** Known only with the verdict {@link #WITHHELD}. */
-  long uploadDeadlineMillis;
 
   PacketTask(Submission submission, int index, PacketKey key) {
     this.submission = submission;

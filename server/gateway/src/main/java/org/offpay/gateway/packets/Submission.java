@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.offpay.gateway.spool.Partition;
 
@@ -23,15 +22,6 @@ final class Submission {
 
   final List<byte[]> packets;
   final long receivedAtNanos;
-
-  /**
-   * For copies from a node, a lower bound of when each was received, in its shard's confirmed time.
-   * Set before the packets are submitted.
-   */
-  long @Nullable [] minReceivedAtMillis;
-
-  /** The same bound for each packet of a spool's replay, or 0. Set before they are submitted. */
-  ToLongFunction<byte[]> spooledMinReceivedAtMillis = packet -> 0;
 
   /** Whether some of the packets are also in the spool. */
   volatile boolean isSpooled;

@@ -34,8 +34,8 @@ final class Upload {
   /** Refused packets stay in memory only while the uploads use less than this of their share. */
   private static final double MAX_REFUSED_BUDGET_RATIO = 0.25;
 
-  /** Prompt repetitions of withheld packets would sustain the overload, and with it the hold. */
-  private static final long WITHHELD_RETRY_AFTER_SECONDS = 20;
+  /** Prompt repetitions of deferred copies would sustain the overload. */
+  private static final long DEFERRED_RETRY_AFTER_SECONDS = 20;
 
   /** What the sender knows of the packets without a verdict. */
   private enum SenderState {
@@ -81,10 +81,11 @@ final class Upload {
   private long nextRetryNanos;
   private boolean isResubmitting;
 
-  /** What the packets in memory wait for. Null before the answer, and while one is in progress. */
-  private @Nullable Set<Partition> volatilePartitions;
+  /** Whether the upload is answered, and each packet has a result. */
+  private boolean isFinished;
 
-  Upload(PacketPipeline pipeline, List<byte[]> packets, Sender sender, long receivedAtNanos) {
+  Upload(PacketPipeline pipeline, List<byte[]> packets, Sender sender) {
+    long receivedAtNanos = pipeline.scheduler.getNowNanos();
     this.pipeline = pipeline;
     this.sender = sender;
     storages = new Storage[packets.size()];
@@ -97,12 +98,11 @@ final class Upload {
                 : Storage.MEMORY);
     lease = pipeline.getBudget().createLease(WorkClass.UPLOAD);
     nextRetryNanos = receivedAtNanos + RETRY_INTERVAL_NANOS;
-    long unreadNanos = pipeline.scheduler.getNowNanos() - receivedAtNanos;
     submission =
         new Submission(
             packets,
             receivedAtNanos,
-            TimeUnit.MILLISECONDS.toNanos(sender.getTimeoutMillis()) + unreadNanos,
+            TimeUnit.MILLISECONDS.toNanos(sender.getTimeoutMillis()),
             this::handleCompletion);
   }
 
@@ -136,12 +136,7 @@ final class Upload {
       spoolPackets();
     }
     if (isAnswered.get() && submission.isComplete()) {
-      volatilePartitions =
-          Set.copyOf(
-              submission
-                  .groupUndecided(
-                      index -> isVolatile(index) ? submission.getAwaitedPartition(index) : null)
-                  .keySet());
+      isFinished = true;
       if (countVolatilePackets() == 0) {
         lease.release();
         pipeline.removeUpload(this);
@@ -151,20 +146,7 @@ final class Upload {
 
   /** Returns whether no update is due before the one that follows each append. */
   boolean awaitsOnlyAppends() {
-    return runningAppendCount > 0 && volatilePartitions != null;
-  }
-
-  /** Returns for how long this upload may hold back the expiry of {@code shard}. */
-  long getMaxHoldNanos(int shard) {
-    if (volatilePartitions == null || volatilePartitions.contains(new Partition(shard))) {
-      return Long.MAX_VALUE;
-    }
-    if (volatilePartitions.stream().allMatch(partition -> partition.id() >= 0)) {
-      return 0;
-    }
-    return senderState == SenderState.REFUSED
-        ? PacketPipeline.MAX_REFUSED_HOLD_NANOS
-        : Long.MAX_VALUE;
+    return runningAppendCount > 0 && isFinished;
   }
 
   /** Returns the number of packets that a crash would lose now. */
@@ -190,22 +172,22 @@ final class Upload {
     }
     pipeline.recordVerdicts(results.size());
     pipeline.removeUpload(this);
-    sender.handleResults(results, computeWithheldDelaySeconds());
+    sender.handleResults(results, computeDeferredDelaySeconds());
   }
 
   /** Without overload there is none, because a refusal stops all of its sender's other requests. */
-  private long computeWithheldDelaySeconds() {
+  private long computeDeferredDelaySeconds() {
     boolean isDelayed =
         pipeline.isOverloaded()
             && IntStream.range(0, storages.length)
-                .anyMatch(index -> submission.getVerdict(index) == PacketTask.WITHHELD);
-    return isDelayed ? WITHHELD_RETRY_AFTER_SECONDS : 0;
+                .anyMatch(index -> submission.getVerdict(index) == PacketTask.DEFERRED);
+    return isDelayed ? DEFERRED_RETRY_AFTER_SECONDS : 0;
   }
 
   private UploadResult getResult(int index) {
     byte[] verdict = submission.getVerdict(index);
     if (verdict != null) {
-      return verdict == PacketTask.WITHHELD ? Undecided.RETRY : new Decided(verdict);
+      return verdict == PacketTask.DEFERRED ? Undecided.RETRY : new Decided(verdict);
     }
     return storages[index] == Storage.PENDING ? Undecided.PENDING : Undecided.RETRY;
   }
@@ -247,11 +229,11 @@ final class Upload {
             .toList();
     // Copied, so that the handler keeps neither this upload nor its decided packets.
     PacketPipeline owner = pipeline;
-    long receivedAtNanos = submission.receivedAtNanos;
+
     if (!refused.isEmpty()) {
       sender.watchRefusal(
           refused.stream().mapToInt(packet -> packet.length).sum(),
-          () -> owner.spoolUnreadRefusal(refused, receivedAtNanos));
+          () -> owner.spoolUnreadRefusal(refused));
     }
   }
 
@@ -319,19 +301,17 @@ final class Upload {
             || (pipeline.spool.hasRoom(partition, packets, Spool.Limit.DISK)
                 && pipeline.getBudget().getUsedRatio(WorkClass.UPLOAD) < MAX_REFUSED_BUDGET_RATIO);
     Storage failure = isKeptInMemory ? Storage.WRITE_FAILED : Storage.DISCARDED;
-    long minReceivedAtMillis =
-        pipeline.shardTimes.findLowerBoundMillis(partition, submission.receivedAtNanos);
+
     CompletableFuture<Storage> success =
         isTimely && senderState != SenderState.ACCEPTED
             ? pipeline
                 .copies
-                .storePackets(partition, packets, minReceivedAtMillis)
+                .storePackets(partition, packets)
                 .thenApply(isCopied -> isCopied ? Storage.PENDING : Storage.DURABLE)
             : CompletableFuture.completedFuture(Storage.DURABLE);
     return pipeline
         .spool
-        .appendPackets(
-            partition, packets, submission.receivedAtNanos, minReceivedAtMillis, Spool.Limit.DISK)
+        .appendPackets(partition, packets, Spool.Limit.DISK)
         .thenCombine(success, (isDurable, storage) -> isDurable ? storage : failure);
   }
 
@@ -359,7 +339,7 @@ final class Upload {
     }
     isResubmitting = true;
     pipeline
-        .submitReplay(submission.selectPackets(indexes), submission.receivedAtNanos, packet -> 0)
+        .submitReplay(submission.selectPackets(indexes))
         .thenAcceptAsync(
             replay -> {
               long nowNanos = pipeline.scheduler.getNowNanos();

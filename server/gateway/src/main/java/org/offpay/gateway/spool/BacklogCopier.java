@@ -22,8 +22,11 @@ import org.offpay.transport.Service;
  * other gateways replay it only if this one fails. Confined to the spool's thread.
  */
 public final class BacklogCopier {
-  /** Without an overload, hang-ups are decided sooner, and need no copy. */
-  private static final long MIN_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  /**
+   * A hang-up reaches its file within about 150 ms. Without an overload it is decided before this
+   * further time has passed, and needs no copy.
+   */
+  private static final long MIN_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(350);
 
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
@@ -74,7 +77,7 @@ public final class BacklogCopier {
     renewCopies(currentFiles);
     long nowNanos = spool.scheduler.getNowNanos();
     storeCopies(
-        files.stream().filter(file -> nowNanos - file.receivedAtNanos >= MIN_AGE_NANOS).toList());
+        files.stream().filter(file -> nowNanos - file.spooledAtNanos >= MIN_AGE_NANOS).toList());
     spool.scheduler.scheduleTask(this::updateCopies, INTERVAL_NANOS);
   }
 
@@ -107,11 +110,11 @@ public final class BacklogCopier {
           || file.byteCount > MAX_SOURCE_BYTES) {
         continue;
       }
-      List<CopiedPacket> packets = file.peekPackets();
+      List<byte[]> packets = file.peekPackets();
       packets.stream()
           .skip(copied.packetCount())
-          .filter(record -> record.packet().length <= CopiedPacket.MAX_PACKET_BYTES)
-          .forEach(record -> records.add(record.encode()));
+          .filter(packet -> packet.length <= SpoolCodec.MAX_COPIED_PACKET_BYTES)
+          .forEach(records::add);
       copiedPrefixes.put(file, new Prefix(file.byteCount, packets.size()));
       sources.add(file);
       copiedBytes += file.byteCount - copied.byteCount();
@@ -130,7 +133,7 @@ public final class BacklogCopier {
     if (records.isEmpty()) {
       return;
     }
-    byte[] content = SpoolCodec.encodeRecords(records);
+    byte[] content = SpoolCodec.encodeCopies(records);
     Copy copy =
         new Copy(selectNodeId(), nodes.createFileId(), content.length, new HashSet<>(sources));
     copies.add(copy);

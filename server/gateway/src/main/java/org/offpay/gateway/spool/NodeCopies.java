@@ -3,15 +3,12 @@ package org.offpay.gateway.spool;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntPredicate;
 import org.offpay.cluster.config.Topology;
 import org.offpay.ledger.api.Cbor;
 import org.offpay.ledgerclient.PacketCopyCall;
@@ -31,31 +28,30 @@ public final class NodeCopies implements RemoteCopies {
 
   private final int gatewayId;
   private final ShardClient client;
-  private final IntPredicate expiryHold;
+
   private final Random random;
 
-  /** The time of receipt in each recent copy. An earlier upload needs a copy with its own time. */
-  private final Map<PacketDigest, Long> storedDigests = new HashMap<>();
+  private final Set<PacketDigest> storedDigests = new HashSet<>();
 
   private long digestsClearedAtNanos;
 
   /** The node that took the last copy, or -1. */
   private volatile int preferredNodeId = -1;
 
-  public NodeCopies(int gatewayId, ShardClient client, IntPredicate expiryHold, Random random) {
+  public NodeCopies(int gatewayId, ShardClient client, Random random) {
     this.gatewayId = gatewayId;
     this.client = client;
-    this.expiryHold = expiryHold;
+
     this.random = random;
     digestsClearedAtNanos = client.getScheduler().getNowNanos();
   }
 
   @Override
-  public CompletableFuture<Boolean> storePackets(
-      Partition partition, List<byte[]> packets, long minReceivedAtMillis) {
+  public CompletableFuture<Boolean> storePackets(Partition partition, List<byte[]> packets) {
     // Other gateways would replay these at once and spread the overload: see BacklogCopier.
     if (partition.equals(Partition.UNOPENED)
-        || packets.stream().anyMatch(packet -> packet.length > CopiedPacket.MAX_PACKET_BYTES)) {
+        || packets.stream()
+            .anyMatch(packet -> packet.length > SpoolCodec.MAX_COPIED_PACKET_BYTES)) {
       return CompletableFuture.completedFuture(false);
     }
     long nowNanos = client.getScheduler().getNowNanos();
@@ -66,37 +62,23 @@ public final class NodeCopies implements RemoteCopies {
     }
     List<byte[]> missing =
         packets.stream()
-            .filter(
-                packet ->
-                    storedDigests.getOrDefault(PacketDigest.compute(packet), Long.MAX_VALUE)
-                        > minReceivedAtMillis)
+            .filter(packet -> !storedDigests.contains(PacketDigest.compute(packet)))
             .toList();
     if (missing.isEmpty()) {
       return CompletableFuture.completedFuture(true);
     }
-    List<byte[]> records =
-        missing.stream()
-            .map(packet -> new CopiedPacket(minReceivedAtMillis, packet).encode())
-            .toList();
-    var store = new PacketCopyCall.Store(partition.id(), SpoolCodec.encodeRecords(records), null);
+
+    var store = new PacketCopyCall.Store(partition.id(), SpoolCodec.encodeCopies(missing), null);
     CompletableFuture<Boolean> result = new CompletableFuture<>();
     callNodes(selectNodeIds(), Cbor.encode(new PacketCopyCall(store, null, null)), result)
         .thenRun(() -> result.complete(false));
     return result.thenApply(
         isStored -> {
           if (isStored) {
-            missing.forEach(
-                packet ->
-                    storedDigests.merge(
-                        PacketDigest.compute(packet), minReceivedAtMillis, Math::min));
+            missing.forEach(packet -> storedDigests.add(PacketDigest.compute(packet)));
           }
           return isStored;
         });
-  }
-
-  @Override
-  public boolean holdsExpiry(int shard) {
-    return expiryHold.test(shard);
   }
 
   /** Thread-safe. */

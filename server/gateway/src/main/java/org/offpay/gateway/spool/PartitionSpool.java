@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -14,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 import org.offpay.gateway.budget.ByteBudget;
 import org.offpay.gateway.budget.WorkClass;
 import org.offpay.protocol.PacketDigest;
-import org.offpay.transport.Futures;
 import org.offpay.transport.Scheduler;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,28 +44,13 @@ final class PartitionSpool {
   private static final long WRITE_TIMEOUT_SECONDS = 5;
   private static final int MAX_REMEMBERED_DIGESTS = 1 << 16;
 
-  private record Append(List<byte[]> packets, long receivedAtNanos, long minReceivedAtMillis) {}
-
-  private static final class WrittenPacket {
-    final long receivedAtNanos;
-    final long minReceivedAtMillis;
-
-    /** Null during the commit that writes it. */
-    @Nullable SpoolFile file;
-
-    WrittenPacket(Append append) {
-      receivedAtNanos = append.receivedAtNanos();
-      minReceivedAtMillis = append.minReceivedAtMillis();
-    }
-  }
-
   private final Partition partition;
   private final Spool spool;
   private final Scheduler scheduler;
 
   // Guarded by this.
   private final List<SpoolFile> files = new ArrayList<>();
-  private List<Append> group = new ArrayList<>();
+  private List<List<byte[]>> group = new ArrayList<>();
   private CompletableFuture<Boolean> groupResult = new CompletableFuture<>();
   private @Nullable CompletableFuture<Boolean> runningCommit;
   private long unwrittenBytes;
@@ -74,8 +59,8 @@ final class PartitionSpool {
   // Confined to the scheduler.
   private final Map<SpoolFile, ByteBudget.Lease> replayingFiles = new HashMap<>();
 
-  /** When recently written packets were received, so that later copies take no space. */
-  private final Map<PacketDigest, WrittenPacket> writtenDigests = new HashMap<>();
+  /** The files of recently written packets, so that later copies take no space. */
+  private final Map<PacketDigest, SpoolFile> writtenDigests = new HashMap<>();
 
   private @Nullable SpoolFile openFile;
   private int openPacketCount;
@@ -88,8 +73,7 @@ final class PartitionSpool {
   }
 
   /** The caller accounts for the memory of {@code packets} until the result. */
-  synchronized CompletableFuture<Boolean> appendPackets(
-      List<byte[]> packets, long receivedAtNanos, long minReceivedAtMillis) {
+  synchronized CompletableFuture<Boolean> appendPackets(List<byte[]> packets) {
     // Nobody accounts for a group that has timed out, so none may queue behind it.
     if ((runningCommit != null && runningCommit.isDone())
         || (!group.isEmpty() && groupResult.isDone())) {
@@ -101,7 +85,7 @@ final class PartitionSpool {
               .completeOnTimeout(false, WRITE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
       scheduler.scheduleTask(this::commitGroup, GROUP_COMMIT_NANOS);
     }
-    group.add(new Append(packets, receivedAtNanos, minReceivedAtMillis));
+    group.add(packets);
     unwrittenBytes += SpoolCodec.countBytes(packets);
     return groupResult;
   }
@@ -132,7 +116,7 @@ final class PartitionSpool {
   }
 
   private void commitGroup() {
-    List<Append> appends;
+    List<List<byte[]>> appends;
     CompletableFuture<Boolean> result;
     synchronized (this) {
       appends = group;
@@ -152,58 +136,47 @@ final class PartitionSpool {
     synchronized (this) {
       runningCommit = null;
       updateFileBytes();
-      unwrittenBytes -=
-          appends.stream().mapToLong(append -> SpoolCodec.countBytes(append.packets())).sum();
+      unwrittenBytes -= appends.stream().mapToLong(SpoolCodec::countBytes).sum();
     }
     result.complete(isDurable);
     startReplays();
   }
 
-  private void writeAppends(List<Append> appends) throws IOException {
+  private void writeAppends(List<List<byte[]>> appends) throws IOException {
     if (writtenDigests.size() > MAX_REMEMBERED_DIGESTS) {
       writtenDigests.clear();
     }
-    List<CopiedPacket> packets = new ArrayList<>();
-    List<WrittenPacket> records = new ArrayList<>();
+    Map<PacketDigest, byte[]> packetsByDigest = new LinkedHashMap<>();
     Map<SpoolFile, Boolean> isIntactByFile = new HashMap<>();
-    long oldestNanos = appends.get(0).receivedAtNanos();
-    for (Append append : appends) {
-      oldestNanos += Math.min(0, append.receivedAtNanos() - oldestNanos);
-      for (byte[] packet : append.packets()) {
+    for (List<byte[]> append : appends) {
+      for (byte[] packet : append) {
         PacketDigest digest = PacketDigest.compute(packet);
-        WrittenPacket written = writtenDigests.get(digest);
-        if (written == null
-            || written.receivedAtNanos - append.receivedAtNanos() > 0
-            || written.minReceivedAtMillis > append.minReceivedAtMillis()
-            || (written.file != null
-                && !isIntactByFile.computeIfAbsent(written.file, this::isIntact))) {
-          WrittenPacket record = new WrittenPacket(append);
-          writtenDigests.put(digest, record);
-          records.add(record);
-          packets.add(new CopiedPacket(append.minReceivedAtMillis(), packet));
+        SpoolFile written = writtenDigests.get(digest);
+        if (written == null || !isIntactByFile.computeIfAbsent(written, this::isIntact)) {
+          packetsByDigest.put(digest, packet);
         }
       }
     }
+    List<PacketDigest> digests = List.copyOf(packetsByDigest.keySet());
+    List<byte[]> packets = List.copyOf(packetsByDigest.values());
     for (int start = 0; start < packets.size(); ) {
       if (openFile == null
           || openPacketCount == MAX_FILE_PACKETS
           || openFile.byteCount >= MAX_FILE_BYTES) {
         openFile =
-            spool.createFile(partition, scheduler.getWallClockTime().toEpochMilli(), oldestNanos);
+            spool.createFile(
+                partition, scheduler.getWallClockTime().toEpochMilli(), scheduler.getNowNanos());
         openPacketCount = 0;
       }
       SpoolFile file = openFile;
       int maxCount = Math.min(packets.size() - start, MAX_FILE_PACKETS - openPacketCount);
       int count = 0;
       for (long size = file.byteCount; count < maxCount && size < MAX_FILE_BYTES; count++) {
-        size += SpoolCodec.RECORD_HEADER_BYTES + packets.get(start + count).packet().length;
+        size += SpoolCodec.RECORD_HEADER_BYTES + packets.get(start + count).length;
       }
-      if (file.receivedAtNanos - oldestNanos > 0) {
-        file.receivedAtNanos = oldestNanos;
-      }
+
       file.appendPackets(packets.subList(start, start + count));
-      file.recordReceiptTime(count, oldestNanos);
-      records.subList(start, start + count).forEach(record -> record.file = file);
+      digests.subList(start, start + count).forEach(digest -> writtenDigests.put(digest, file));
       if (openPacketCount == 0) {
         addFile(file);
       }
@@ -268,40 +241,27 @@ final class PartitionSpool {
       openFile = null;
     }
     try {
-      SpoolCodec.DatedContent content = file.readContent(scheduler.getNowNanos());
+      SpoolCodec.Content content = file.readContent();
       if (content.isDamaged()) {
         writtenDigests.clear();
         reportError(
             file + " is damaged; replaying the " + content.packets().size() + " readable packets");
       }
-      Futures.collectResults(
-              file.splitContent(content).stream()
-                  .map(segment -> spool.replaySegment(partition, segment))
-                  .toList())
-          .thenApply(parts -> parts.stream().flatMap(List::stream).toList())
+      spool
+          .replayer
+          .replayPackets(partition, content.packets())
           .exceptionally(error -> content.packets())
           .thenAcceptAsync(remaining -> finishReplay(file, content, remaining), scheduler);
     } catch (IOException e) {
       writtenDigests.clear();
       reportError("reading " + file + " failed: " + e);
-      countDamage(file);
+
       retryFile(file);
     }
   }
 
-  private void countDamage(SpoolFile file) {
-    if (!file.isDamageCounted) {
-      file.isDamageCounted = true;
-      spool.damagedFileCount.incrementAndGet();
-    }
-  }
+  private void finishReplay(SpoolFile file, SpoolCodec.Content content, List<byte[]> remaining) {
 
-  private void finishReplay(
-      SpoolFile file, SpoolCodec.DatedContent content, List<CopiedPacket> remaining) {
-    if (content.isDamaged()) {
-      countDamage(file);
-    }
-    file.isReadablePartDecided = remaining.isEmpty();
     boolean isUnchanged =
         !remaining.isEmpty()
             && remaining.size() == content.packets().size()
@@ -311,8 +271,7 @@ final class PartitionSpool {
       return;
     }
     if (!remaining.isEmpty()) {
-      SpoolFile rest = spool.createFile(partition, file.spooledAtMillis, file.receivedAtNanos);
-      rest.ageOriginNanos = file.ageOriginNanos;
+      SpoolFile rest = spool.createFile(partition, file.spooledAtMillis, file.spooledAtNanos);
       try {
         rest.appendPackets(remaining);
       } catch (IOException e) {
@@ -326,11 +285,9 @@ final class PartitionSpool {
     }
     deleteFile(file);
     writtenDigests.clear();
-    synchronized (spool.removalLock) {
-      synchronized (this) {
-        files.remove(file);
-        updateFileBytes();
-      }
+    synchronized (this) {
+      files.remove(file);
+      updateFileBytes();
     }
     releaseFile(file, 0);
   }

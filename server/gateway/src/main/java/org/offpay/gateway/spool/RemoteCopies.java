@@ -6,16 +6,6 @@ import java.util.concurrent.CompletableFuture;
 /** Keeps spooled packets on a second machine, so that they settle without this gateway. */
 @FunctionalInterface
 public interface RemoteCopies {
-  /**
-   * Completes with whether another machine has fsynced {@code packets}. It never fails.
-   *
-   * @param minReceivedAtMillis see {@link CopiedPacket}
-   */
-  CompletableFuture<Boolean> storePackets(
-      Partition partition, List<byte[]> packets, long minReceivedAtMillis);
-
-  /** Returns whether {@code shard} must expire nothing, because of copies of an unknown age. */
-  default boolean holdsExpiry(int shard) {
-    return false;
-  }
+  /** Completes with whether another machine has fsynced {@code packets}. It never fails. */
+  CompletableFuture<Boolean> storePackets(Partition partition, List<byte[]> packets);
 }

@@ -1,14 +1,11 @@
 package org.offpay.gateway.spool;
 
-import static java.util.Objects.requireNonNull;
-
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -16,7 +13,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.offpay.gateway.budget.ByteBudget;
@@ -39,21 +35,12 @@ public final class Spool implements AutoCloseable {
     NONE
   }
 
-  /** The age of a packet from another process, whose wall clock cannot be trusted. */
-  public static final long UNKNOWN_AGE_NANOS = TimeUnit.DAYS.toNanos(3_650);
-
   // The disk space, in multiples of the capacity: of the partition REFUSED, and of all others.
   private static final int REFUSED_DISK_FACTOR = 4;
   private static final int DISK_FACTOR = 8;
 
   /** The partitions share this further fraction of the capacity equally. */
   private static final int RESERVED_SHARE_DIVISOR = 8;
-
-  /** Held to remove a file, whose packets may just have moved to another partition. */
-  final Object removalLock = new Object();
-
-  /** The replayed files that have lost records, whose second copies must then hold expiry. */
-  final AtomicLong damagedFileCount = new AtomicLong();
 
   /** The bytes in replay from the {@link Partition#UNOPENED} of a gateway that has failed. */
   final AtomicLong adoptedBytes = new AtomicLong();
@@ -62,9 +49,7 @@ public final class Spool implements AutoCloseable {
   final Counter errorCounter;
   volatile ByteBudget budget = new ByteBudget(0, () -> 0);
   volatile Predicate<Partition> availability = partition -> false;
-  volatile Replayer replayer =
-      (partition, packets, receivedAtNanos, minReceivedAtMillis) ->
-          CompletableFuture.completedFuture(packets);
+  volatile Replayer replayer = (partition, packets) -> CompletableFuture.completedFuture(packets);
 
   /** An overload writes far more refused packets than others, which must not wait for them. */
   private final Scheduler refusedScheduler;
@@ -124,10 +109,9 @@ public final class Spool implements AutoCloseable {
         Counter.builder("offpay.gateway.spool.errors")
             .description("Failed spool I/O and damaged spool files")
             .register(registry);
-    for (SpoolFile file : SpoolFile.recoverFiles(directory, scheduler.getNowNanos())) {
-      long ageMillis = scheduler.getWallClockTime().toEpochMilli() - file.spooledAtMillis;
-      file.ageOriginNanos =
-          scheduler.getNowNanos() - TimeUnit.MILLISECONDS.toNanos(Math.max(0, ageMillis));
+    for (SpoolFile file :
+        SpoolFile.recoverFiles(
+            directory, scheduler.getWallClockTime().toEpochMilli(), scheduler.getNowNanos())) {
       getPartition(file.partition).addFile(file);
       nextSequence.accumulateAndGet(file.sequence + 1, Math::max);
     }
@@ -145,19 +129,12 @@ public final class Spool implements AutoCloseable {
     partitions.forEach((partition, spool) -> getScheduler(partition).execute(spool::startReplays));
   }
 
-  /**
-   * Completes with true after fsync, or with false at {@code limit} or if the disk fails. Of the
-   * two times of receipt, only {@code minReceivedAtMillis} (see {@link CopiedPacket}) survives a
-   * restart.
-   */
+  /** Completes with true after fsync, or with false at {@code limit} or if the disk fails. */
   public CompletableFuture<Boolean> appendPackets(
-      Partition partition,
-      List<byte[]> packets,
-      long receivedAtNanos,
-      long minReceivedAtMillis,
-      Limit limit) {
+      Partition partition, List<byte[]> packets, Limit limit) {
+
     return hasRoom(partition, packets, limit)
-        ? getPartition(partition).appendPackets(packets, receivedAtNanos, minReceivedAtMillis)
+        ? getPartition(partition).appendPackets(packets)
         : CompletableFuture.completedFuture(false);
   }
 
@@ -183,20 +160,10 @@ public final class Spool implements AutoCloseable {
         || partitionBytes + byteCount <= capacityBytes / RESERVED_SHARE_DIVISOR / partitions.size();
   }
 
-  /**
-   * Returns when the oldest packet of {@code selectedPartitions} was received, or {@code
-   * latestNanos} if earlier. It misses no packet that moves between them meanwhile.
-   */
-  public long findOldestReceivedAtNanos(List<Partition> selectedPartitions, long latestNanos) {
+  /** Returns the age of the oldest file of {@code partition}, or 0. */
+  public long getAgeNanos(Partition partition) {
     long nowNanos = scheduler.getNowNanos();
-    synchronized (removalLock) {
-      return latestNanos
-          + selectedPartitions.stream()
-              .flatMap(this::streamFiles)
-              .filter(file -> file.holdsExpiry(nowNanos))
-              .mapToLong(file -> file.receivedAtNanos - latestNanos)
-              .reduce(0, Math::min);
-    }
+    return streamFiles(partition).mapToLong(file -> nowNanos - file.spooledAtNanos).max().orElse(0);
   }
 
   /** Returns the bytes of {@code partition} that await their first replay. */
@@ -219,28 +186,13 @@ public final class Spool implements AutoCloseable {
     resources.close();
   }
 
-  /** Returns the packets that must stay, with their time of receipt. */
-  CompletableFuture<List<CopiedPacket>> replaySegment(
-      Partition partition, SpoolFile.Segment segment) {
-    IdentityHashMap<byte[], CopiedPacket> records = new IdentityHashMap<>();
-    segment.packets().forEach(record -> records.put(record.packet(), record));
-    Function<byte[], CopiedPacket> findRecord = packet -> requireNonNull(records.get(packet));
-    return replayer
-        .replayPackets(
-            partition,
-            segment.packets().stream().map(CopiedPacket::packet).toList(),
-            segment.receivedAtNanos(),
-            packet -> findRecord.apply(packet).minReceivedAtMillis())
-        .thenApply(remaining -> remaining.stream().map(findRecord).toList());
-  }
-
   Scheduler getScheduler(Partition partition) {
     return partition.equals(Partition.REFUSED) ? refusedScheduler : scheduler;
   }
 
-  SpoolFile createFile(Partition partition, long spooledAtMillis, long receivedAtNanos) {
+  SpoolFile createFile(Partition partition, long spooledAtMillis, long spooledAtNanos) {
     return new SpoolFile(
-        directory, partition, nextSequence.getAndIncrement(), spooledAtMillis, receivedAtNanos);
+        directory, partition, nextSequence.getAndIncrement(), spooledAtMillis, spooledAtNanos);
   }
 
   Stream<SpoolFile> streamFiles(Partition partition) {
@@ -249,13 +201,7 @@ public final class Spool implements AutoCloseable {
   }
 
   private double getAgeSeconds() {
-    long nowNanos = scheduler.getNowNanos();
-    return partitions.values().stream()
-            .flatMap(spool -> spool.listFiles().stream())
-            .mapToLong(file -> nowNanos - file.ageOriginNanos)
-            .max()
-            .orElse(0)
-        / 1e9;
+    return partitions.keySet().stream().mapToLong(this::getAgeNanos).max().orElse(0) / 1e9;
   }
 
   private PartitionSpool getPartition(Partition partition) {

@@ -11,9 +11,10 @@ import org.offpay.protocol.encoding.ByteReader;
 import org.offpay.protocol.encoding.MalformedMessageException;
 
 /**
- * The content of spool files. Format 3 is {@code (crc32c:u32 length:u16 min_received_at_millis:i64
- * packet)*}, each checksum covering the rest of its record. Format 2, which the nodes' files use
- * too, lacks the time. Format 1 is {@code 1 count:u16 (length:u16 packet)* crc32c:u32}.
+ * The content of spool files. Format 3, which the nodes' files use too, is {@code (crc32c:u32
+ * length:u16 unused:i64 packet)*}, each checksum covering the rest of its record. Release 0.7.0
+ * stored a time in the unused field. Format 2 lacks it, and the length in a node's file includes
+ * it. Format 1 is {@code 1 count:u16 (length:u16 packet)* crc32c:u32}.
  */
 final class SpoolCodec {
   private static final int FRAME_BYTES = Integer.BYTES + Short.BYTES;
@@ -23,15 +24,8 @@ final class SpoolCodec {
   /** The readable packets of a file. */
   record Content(List<byte[]> packets, boolean isDamaged) {}
 
-  /** The same with their times of receipt. */
-  record DatedContent(List<CopiedPacket> packets, boolean isDamaged) {
-    /** For the formats that store no time. */
-    DatedContent(Content content) {
-      this(
-          content.packets().stream().map(packet -> new CopiedPacket(0, packet)).toList(),
-          content.isDamaged());
-    }
-  }
+  /** The length of a record in a node's file has 16 bits. */
+  static final int MAX_COPIED_PACKET_BYTES = Character.MAX_VALUE - Long.BYTES;
 
   private SpoolCodec() {}
 
@@ -40,22 +34,40 @@ final class SpoolCodec {
     return packets.stream().mapToInt(packet -> RECORD_HEADER_BYTES + packet.length).sum();
   }
 
-  static byte[] encodeFormat3(List<CopiedPacket> packets) {
-    return encodeFrames(packets.stream().map(CopiedPacket::encode).toList(), Long.BYTES);
+  static byte[] encodeFormat3(List<byte[]> packets) {
+    return encodeFrames(addUnusedField(packets), Long.BYTES);
   }
 
-  static DatedContent decodeFormat3(byte[] content) {
-    Content frames = decodeFrames(content, Long.BYTES);
-    return new DatedContent(
-        frames.packets().stream().map(CopiedPacket::decode).toList(), frames.isDamaged());
+  static Content decodeFormat3(byte[] content) {
+    return removeUnusedField(decodeFrames(content, Long.BYTES));
   }
 
-  static byte[] encodeRecords(List<byte[]> packets) {
-    return encodeFrames(packets, 0);
-  }
-
-  static Content decodeRecords(byte[] content) {
+  static Content decodeFormat2(byte[] content) {
     return decodeFrames(content, 0);
+  }
+
+  static byte[] encodeCopies(List<byte[]> packets) {
+    return encodeFrames(addUnusedField(packets), 0);
+  }
+
+  static Content decodeCopies(byte[] content) {
+    return removeUnusedField(decodeFrames(content, 0));
+  }
+
+  private static List<byte[]> addUnusedField(List<byte[]> packets) {
+    return packets.stream()
+        .map(
+            packet ->
+                ByteBuffer.allocate(Long.BYTES + packet.length).putLong(0).put(packet).array())
+        .toList();
+  }
+
+  private static Content removeUnusedField(Content frames) {
+    return new Content(
+        frames.packets().stream()
+            .map(record -> Arrays.copyOfRange(record, Long.BYTES, record.length))
+            .toList(),
+        frames.isDamaged());
   }
 
   /** The length field omits the first {@code prefixBytes} of each payload. */

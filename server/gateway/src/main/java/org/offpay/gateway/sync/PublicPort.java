@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import org.offpay.cluster.config.Address;
 import org.offpay.gateway.budget.ByteBudget;
@@ -18,9 +17,6 @@ import org.offpay.gateway.http.Route;
 public final class PublicPort implements AutoCloseable {
   /** The interval under load, unless {@link PollTimer} finds a better one. */
   private static final Duration DATAGRAM_POLL_INTERVAL = Duration.ofMillis(10);
-
-  /** Each poll reads up to 4,096 datagrams of each socket. */
-  private static final int DATAGRAM_DRAIN_POLL_COUNT = 3;
 
   private final EventLoops datagramLoops;
   private final HttpListener https;
@@ -64,13 +60,6 @@ public final class PublicPort implements AutoCloseable {
 
   public HttpListener getHttpsListener() {
     return https;
-  }
-
-  /** Completes once both listeners have read the uploads that are in their sockets now. */
-  public CompletableFuture<Void> probeInput() {
-    return CompletableFuture.allOf(
-        https.probeInput(),
-        EventLoops.awaitPolls(datagramLoops.listLoops().get(0), DATAGRAM_DRAIN_POLL_COUNT));
   }
 
   /** Differs from the HTTPS port only if the address has port 0. */

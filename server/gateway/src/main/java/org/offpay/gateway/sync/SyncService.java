@@ -240,11 +240,6 @@ public final class SyncService {
           }
 
           @Override
-          public long getUnreadNanos() {
-            return http == null ? 0 : http.getUnreadNanos();
-          }
-
-          @Override
           public void watchRefusal(int byteCount, Runnable unreadHandler) {
             if (http != null) {
               http.watchRefusal(byteCount, unreadHandler);

@@ -83,13 +83,11 @@ public record GatewayWarmUp(
         Spool spool = Spool.open(directory, 0, registry);
         PacketPipeline pipeline =
             new PacketPipeline(
-                0,
                 new LedgerCluster(ledger, watchKeys(ledger, keys)),
                 workers,
                 crypto,
                 spool,
-                (partition, packets, minReceivedAtMillis) ->
-                    CompletableFuture.completedFuture(false),
+                (partition, packets) -> CompletableFuture.completedFuture(false),
                 ByteBudget.createForHeap(),
                 CACHE_CAPACITY,
                 registry);

@@ -11,6 +11,7 @@ import org.offpay.cluster.config.Topology;
 import org.offpay.ledger.api.AllowanceTerms;
 import org.offpay.ledger.api.Decision;
 import org.offpay.ledger.api.Document;
+import org.offpay.ledger.api.EntryFormat;
 import org.offpay.ledger.api.Reply;
 import org.offpay.ledger.api.ShardRequest;
 import org.offpay.ledger.api.WalletProfile;
@@ -19,6 +20,7 @@ import org.offpay.ledger.api.command.IssueAllowance;
 import org.offpay.ledger.api.feed.FeedPage;
 import org.offpay.ledger.api.query.ListDeniedAllowances;
 import org.offpay.ledger.api.query.PendingCredits;
+import org.offpay.ledger.api.query.ReadEntryFormat;
 import org.offpay.ledger.api.query.ReadPendingCredits;
 import org.offpay.ledger.api.query.ReadShard;
 import org.offpay.ledger.api.query.ReadSyncState;
@@ -87,6 +89,9 @@ record LoopbackNode(WalletKey walletKey) implements ShardHandler {
     }
     if (request instanceof ReadWallet) {
       return new WalletState(profile, 0, 0, 0, new long[SHARD_COUNT], 0);
+    }
+    if (request instanceof ReadEntryFormat) {
+      return EntryFormat.V6;
     }
     if (request instanceof ReadShard) {
       return new ShardState(shard, SHARD_COUNT, 0, 0, 0, 0, 0, 0, 0, 0, 0);

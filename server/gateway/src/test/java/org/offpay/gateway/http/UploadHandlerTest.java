@@ -81,7 +81,6 @@ class UploadHandlerTest {
             eventLoops,
             gateway.registry);
     listener.refuseConnectionsWhile(gateway.pipeline::isBacklogFull);
-    gateway.pipeline.setUnreadTimeSource(listener::getMaxUnreadNanos);
     port = listener.getPort();
   }
 
@@ -230,90 +229,6 @@ class UploadHandlerTest {
     wholeShare.release();
 
     waitUntil(() -> cluster.decisions.size() == count);
-  }
-
-  @Test
-  void post_deadlinePassesWhileUploadShareIsFull_holdsExpiryAndSettles() throws Exception {
-    waitUntil(() -> cluster.reportedMillisByShard.getOrDefault(0, 0L) > 0);
-    ByteBudget.Lease wholeShare = budget.createLease(WorkClass.UPLOAD);
-    wholeShare.forceResize(UPLOAD_SHARE_BYTES);
-    List<byte[]> packets = cluster.createPackets(0, 1);
-    sendAndHangUp(packets);
-    assertSmallUploadIsRefused();
-    long deadlineMillis = System.currentTimeMillis();
-    cluster.heldDeadlinesByPayment.put(
-        PacketHeader.tryParse(packets.get(0)).paymentId(), deadlineMillis);
-
-    for (int count = 0; count < 2; count++) {
-      cluster.reportedMillisByShard.remove(0);
-      waitUntil(() -> cluster.reportedMillisByShard.containsKey(0));
-    }
-    assertThat(cluster.reportedMillisByShard.get(0)).isLessThan(deadlineMillis);
-    wholeShare.release();
-
-    waitUntil(() -> cluster.decisions.size() == 1);
-  }
-
-  @Test
-  void post_deadlinePassesBehindEarlierRequestsOfItsConnection_holdsExpiryAndSettles()
-      throws Exception {
-    waitUntil(() -> cluster.reportedMillisByShard.getOrDefault(0, 0L) > 0);
-    List<byte[]> packets = cluster.createPackets(0, 1);
-    Socket socket = openSocket();
-    socket.getOutputStream().write("PUT /slow HTTP/1.1\r\nHost: a\r\n\r\n".getBytes(US_ASCII));
-    ServerRequest slowRequest = slowRequests.take();
-    for (List<byte[]> uploaded : List.of(List.<byte[]>of(), packets)) {
-      byte[] body = UploadCodec.encodeRequest(uploaded);
-      writeRequest(socket, body.length, body);
-    }
-    // The same event loop has then seen the pipelined input.
-    assertThat(postChunked(UploadCodec.encodeRequest(List.of())).statusCode()).isEqualTo(200);
-    long deadlineMillis = System.currentTimeMillis();
-    cluster.heldDeadlinesByPayment.put(
-        PacketHeader.tryParse(packets.get(0)).paymentId(), deadlineMillis);
-
-    for (int count = 0; count < 2; count++) {
-      cluster.reportedMillisByShard.remove(0);
-      waitUntil(() -> cluster.reportedMillisByShard.containsKey(0));
-    }
-    assertThat(cluster.reportedMillisByShard.get(0)).isLessThan(deadlineMillis);
-    slowRequest.sendResponse(ServerResponse.ofContent("text/plain", new byte[0]));
-
-    waitUntil(() -> cluster.decisions.size() == 1);
-    waitUntil(() -> listener.getMaxUnreadNanos() == 0);
-  }
-
-  @Test
-  void probeInput_largeUploadsArriveDuringAPause_completesAfterTheirHandlers() throws Exception {
-    List<Socket> connections = new ArrayList<>();
-    while (connections.size() < 40) {
-      connections.add(openSocket());
-    }
-    waitUntil(() -> listener.getConnectionCount() == connections.size());
-    CompletableFuture<Void> pauseEnd = new CompletableFuture<>();
-    CompletableFuture<Void> pauseStart = new CompletableFuture<>();
-    eventLoops
-        .listLoops()
-        .get(0)
-        .execute(
-            () -> {
-              pauseStart.complete(null);
-              pauseEnd.join();
-            });
-    pauseStart.join();
-    for (Socket socket : connections) {
-      socket
-          .getOutputStream()
-          .write(
-              "PUT /slow HTTP/1.1\r\nHost: a\r\nContent-Length: 33000\r\n\r\n".getBytes(US_ASCII));
-      socket.getOutputStream().write(new byte[33_000]);
-    }
-
-    CompletableFuture<Integer> handledCount =
-        listener.probeInput().thenApply(unused -> slowRequests.size());
-    pauseEnd.complete(null);
-
-    assertThat(handledCount.join()).isEqualTo(connections.size());
   }
 
   @Test

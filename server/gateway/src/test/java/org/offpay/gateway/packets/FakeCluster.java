@@ -27,11 +27,9 @@ import org.offpay.crypto.keyring.KeyRingEditor;
 import org.offpay.crypto.keyring.OfflineKeys;
 import org.offpay.crypto.keyring.OnlineKeys;
 import org.offpay.io.CriticalThreads;
-import org.offpay.ledger.api.Cbor;
 import org.offpay.ledger.api.Decision;
-import org.offpay.ledger.api.ReportBacklog;
 import org.offpay.ledger.api.ShardCodec;
-import org.offpay.ledgerclient.PacketCopyCall;
+import org.offpay.ledger.api.query.ReadEntryFormat;
 import org.offpay.ledgerclient.shard.ShardClient;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.PaymentId;
@@ -51,10 +49,7 @@ public final class FakeCluster implements Cluster, NodeCaller {
   public final Set<Integer> saturatedShards = ConcurrentHashMap.newKeySet();
   public final Map<PaymentId, Long> decisions = new ConcurrentHashMap<>();
   final AtomicInteger submittedPaymentCount = new AtomicInteger();
-  public final Map<Integer, Long> reportedMillisByShard = new ConcurrentHashMap<>();
-
-  /** The upload deadlines that have passed while expiry is held. */
-  public final Map<PaymentId, Long> heldDeadlinesByPayment = new ConcurrentHashMap<>();
+  final Set<Integer> probedShards = ConcurrentHashMap.newKeySet();
 
   /** Old copies for whose lookup the shard has no time. */
   final Set<PaymentId> deferredPayments = ConcurrentHashMap.newKeySet();
@@ -64,10 +59,6 @@ public final class FakeCluster implements Cluster, NodeCaller {
 
   volatile boolean hasConfirmedKeys = true;
 
-  /** The same for the answers to reports. */
-  volatile CompletableFuture<Void> reportGate = CompletableFuture.completedFuture(null);
-
-  volatile long clockOffsetMillis;
   volatile int shardCount = 2;
 
   private final Path gatewayDirectory;
@@ -153,12 +144,7 @@ public final class FakeCluster implements Cluster, NodeCaller {
   public CompletableFuture<byte[]> call(
       int nodeId, Service service, ByteBuf request, long timeoutMillis) {
     byte[] bytes = ShardFrames.consumeRequest(request);
-    if (service == Service.PACKET_COPIES) {
-      long nowMillis = System.currentTimeMillis() + clockOffsetMillis;
-      return CompletableFuture.supplyAsync(
-          () -> Cbor.encode(new PacketCopyCall.Result(List.of(), null, nowMillis, List.of())),
-          SCHEDULER);
-    }
+
     return Futures.captureError(() -> callShard(ShardFrames.getShard(bytes), service, bytes))
         .whenCompleteAsync((response, error) -> {}, SCHEDULER);
   }
@@ -175,31 +161,25 @@ public final class FakeCluster implements Cluster, NodeCaller {
       throw new RpcException(RpcException.Reason.UNREACHABLE, "the shard is down");
     }
     if (service == Service.SHARD) {
-      if (!(ShardCodec.decodeRequest(body) instanceof ReportBacklog report)) {
+      if (!(ShardCodec.decodeRequest(body) instanceof ReadEntryFormat)) {
         return new CompletableFuture<>(); // Like a request that waits for another shard.
       }
-      reportedMillisByShard.put(shard, report.oldestReceivedAtMillis());
-      return reportGate.thenApply(
-          unused -> ShardFrames.encodeReportResult(System.currentTimeMillis() + clockOffsetMillis));
+      probedShards.add(shard);
+      return CompletableFuture.completedFuture(ShardFrames.encodeProbeResult());
     }
     if (saturatedShards.contains(shard)) {
       throw new RpcException(RpcException.Reason.OVERLOADED, "the queue is full");
     }
-    byte[] response =
-        ShardFrames.encodeDecisions(
-            body, offset -> decidePayment(body, offset, ShardFrames.acceptsWithheld(request)));
+    byte[] response = ShardFrames.encodeDecisions(body, offset -> decidePayment(body, offset));
     return commitGate.thenApply(unused -> response);
   }
 
-  private long decidePayment(byte[] payments, int offset, boolean acceptsWithheld) {
+  private long decidePayment(byte[] payments, int offset) {
     submittedPaymentCount.incrementAndGet();
     if (deferredPayments.contains(PaymentId.compute(payments, offset))) {
       return Decision.DEFERRED;
     }
-    Long deadlineMillis = heldDeadlinesByPayment.get(PaymentId.compute(payments, offset));
-    if (acceptsWithheld && deadlineMillis != null) {
-      return Decision.packWithheld(deadlineMillis);
-    }
+
     int keyId = ByteBuffer.wrap(payments).getShort(offset + PaymentLayout.SIGNED_LENGTH);
     return decisions.computeIfAbsent(
         PaymentId.compute(payments, offset),

@@ -30,7 +30,6 @@ import org.offpay.crypto.NativeCryptoProvider;
 import org.offpay.crypto.keyring.KeyKind;
 import org.offpay.crypto.keyring.OnlineKeys;
 import org.offpay.gateway.packets.PipelineFixture.Answer;
-import org.offpay.gateway.spool.CopiedPacket;
 import org.offpay.gateway.spool.Partition;
 import org.offpay.gateway.spool.Spool;
 import org.offpay.ledger.api.Decision;
@@ -38,7 +37,6 @@ import org.offpay.ledger.api.query.ReadShard;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.PacketDigest;
 import org.offpay.protocol.PacketHeader;
-import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.Verdict;
 import org.offpay.protocol.upload.PacketCheck;
 import org.offpay.protocol.upload.UploadResult;
@@ -83,29 +81,9 @@ class PacketPipelineTest {
   }
 
   @Test
-  void uploadPackets_shardWithholdsOne_answersRetryAndKeepsNothing() {
-    List<byte[]> packets = cluster.createPackets(0, 2);
-    var lateId = PacketHeader.tryParse(packets.get(0)).paymentId();
-    passDeadline(packets.get(0));
-
-    Answer answer = gateway.startUpload(packets, true, 60_000).join();
-
-    List<UploadResult> results = answer.results();
-    assertThat(results.get(0)).isEqualTo(RETRY);
-    assertThat(answer.retryAfterSeconds())
-        .as("a refusal stops the phone's other requests")
-        .isZero();
-    assertThat(decodeVerdicts(results.subList(1, 2))).allMatch(Verdict::isReceipt);
-    assertThat(gateway.spool.isEmpty()).isTrue();
-    cluster.heldDeadlinesByPayment.clear();
-    cluster.decisions.put(lateId, Decision.pack(Outcome.EXPIRED));
-    assertThat(getVerdicts(packets).get(0).outcome()).isEqualTo(Outcome.EXPIRED);
-  }
-
-  @Test
-  void uploadPackets_shardWithholdsOneDuringOverload_delaysItsRepetition() {
+  void uploadPackets_shardDefersALookupDuringOverload_delaysItsRepetition() {
     List<byte[]> packets = cluster.createPackets(0, 1);
-    passDeadline(packets.get(0));
+    cluster.deferredPayments.add(PacketHeader.tryParse(packets.get(0)).paymentId());
     cluster.saturatedShards.add(1);
     assertThat(gateway.uploadPackets(cluster.createPackets(1, 1))).containsOnly(RETRY);
 
@@ -130,6 +108,29 @@ class PacketPipelineTest {
   }
 
   @Test
+  void isLagging_processWasPausedDuringOverload_isFalse() throws IOException {
+    gateway.close();
+    Scheduler realTime = cluster.getShardClient().getScheduler();
+    AtomicLong skippedNanos = new AtomicLong();
+    Path home = Files.createDirectory(directory.resolve("second"));
+    cluster = new FakeCluster(home, createOffsetScheduler(realTime, skippedNanos));
+    gateway = new PipelineFixture(cluster, home, MAX_PARTITION_BYTES);
+    cluster.saturatedShards.add(1);
+    assertThat(gateway.uploadPackets(cluster.createPackets(1, 1))).containsOnly(RETRY);
+
+    // One task of the scheduler, so that no periodic check follows the pause.
+    CompletableFuture<Boolean> isLagging =
+        CompletableFuture.supplyAsync(
+            () -> {
+              skippedNanos.set(TimeUnit.SECONDS.toNanos(2));
+              return gateway.pipeline.isLagging();
+            },
+            realTime);
+
+    assertThat(isLagging.join()).isFalse();
+  }
+
+  @Test
   void uploadPackets_shardDefersALookup_answersTheOthersAndKeepsNothing() {
     List<byte[]> packets = cluster.createPackets(0, 2);
     cluster.deferredPayments.add(PacketHeader.tryParse(packets.get(0)).paymentId());
@@ -139,140 +140,11 @@ class PacketPipelineTest {
     assertThat(results.get(0)).isEqualTo(RETRY);
     assertThat(decodeVerdicts(results.subList(1, 2))).allMatch(Verdict::isReceipt);
     assertThat(gateway.spool.isEmpty()).isTrue();
-    assertThat(gateway.pipeline.replayCopies(List.of(new CopiedPacket(0, packets.get(0)))).join())
+    assertThat(gateway.pipeline.replayCopies(packets.subList(0, 1)).join())
         .as("whether a node may delete its copy")
         .isTrue();
     cluster.deferredPayments.clear();
     assertThat(getVerdicts(packets)).allMatch(Verdict::isReceipt);
-  }
-
-  @Test
-  void uploadPackets_latePacketPrecedesFirstAnswerToAReport_isWithheld() throws IOException {
-    List<byte[]> packets = cluster.createPackets(1, 1);
-    passDeadline(packets.get(0));
-    cluster.reportGate = new CompletableFuture<>();
-    restartGateway();
-
-    CompletableFuture<List<UploadResult>> results = gateway.startUpload(packets);
-    waitUntil(() -> cluster.submittedPaymentCount.get() >= 2);
-    cluster.reportGate.complete(null);
-
-    assertThat(results.join()).containsExactly(RETRY);
-    assertThat(cluster.decisions).isEmpty();
-  }
-
-  @Test
-  void uploadPackets_shardIsDownSinceTheStart_datesPacketsByTheTimeOfANode() throws IOException {
-    cluster.downShards.add(1);
-    restartGateway();
-    long startMillis = System.currentTimeMillis();
-
-    NodeTimeReader.startPolling(cluster.getShardClient(), gateway.pipeline);
-
-    waitUntil(
-        () ->
-            gateway.pipeline.shardTimes.findLowerBoundMillis(new Partition(1), getNowNanos()) > 0);
-    assertThat(gateway.uploadPackets(cluster.createPackets(1, 1))).containsOnly(PENDING);
-    assertThat(gateway.copies)
-        .isNotEmpty()
-        .allMatch(copy -> copy.minReceivedAtMillis() > startMillis - 60_000);
-  }
-
-  @Test
-  void uploadPackets_deadlinePassesDuringAPause_holdsExpiryAndSettles() throws IOException {
-    gateway.close();
-    Scheduler realTime = cluster.getShardClient().getScheduler();
-    AtomicLong skippedNanos = new AtomicLong();
-    Path home = Files.createDirectory(directory.resolve("second"));
-    cluster = new FakeCluster(home, createOffsetScheduler(realTime, skippedNanos));
-    gateway = new PipelineFixture(cluster, home, MAX_PARTITION_BYTES);
-    List<byte[]> packets = cluster.createPackets(1, 1);
-    waitUntil(() -> waitForReport(1) > 0);
-    AtomicLong holdStartNanos = new AtomicLong();
-
-    // One task of the scheduler, so that the upload directly follows the pause.
-    List<UploadResult> results =
-        CompletableFuture.supplyAsync(
-                () -> {
-                  cluster.heldDeadlinesByPayment.put(
-                      PacketHeader.tryParse(packets.get(0)).paymentId(),
-                      System.currentTimeMillis() + 30_000);
-                  skippedNanos.set(TimeUnit.MINUTES.toNanos(1));
-                  cluster.clockOffsetMillis = TimeUnit.MINUTES.toMillis(1);
-                  holdStartNanos.set(gateway.pipeline.findOldestReceivedAtNanos(1));
-                  return gateway.startUpload(packets);
-                },
-                realTime)
-            .join()
-            .join();
-
-    assertThat(decodeVerdicts(results)).singleElement().matches(Verdict::isReceipt);
-    assertThat(holdStartNanos.get() - realTime.getNowNanos()).isNegative();
-  }
-
-  @Test
-  void replay_shardWithholdsAPacketOfUnknownAge_settlesIt() throws IOException {
-    List<byte[]> packets = cluster.createPackets(1, 1);
-    cluster.downShards.add(1);
-    restartGateway();
-    assertThat(gateway.uploadPackets(packets)).containsOnly(PENDING);
-    restartGateway();
-    cluster.heldDeadlinesByPayment.put(PacketHeader.tryParse(packets.get(0)).paymentId(), 1L);
-
-    cluster.downShards.clear();
-
-    waitUntil(gateway.spool::isEmpty);
-    assertThat(cluster.decisions).hasSize(1);
-  }
-
-  @Test
-  void replay_restartAfterUploadsBeforeAndAfterDeadline_settlesOnlyTheTimelyOne()
-      throws IOException {
-    List<byte[]> packets = cluster.createPackets(1, 2);
-    PaymentId timelyId = PacketHeader.tryParse(packets.get(0)).paymentId();
-    passDeadline(packets.get(1));
-    cluster.downShards.add(1);
-    assertThat(gateway.uploadPackets(packets)).containsOnly(PENDING);
-    cluster.heldDeadlinesByPayment.put(timelyId, System.currentTimeMillis());
-    restartGateway();
-
-    cluster.downShards.clear();
-
-    waitUntil(gateway.spool::isEmpty);
-    assertThat(cluster.decisions).containsOnlyKeys(timelyId);
-  }
-
-  @Test
-  void replayCopies_receivedBeforeAndAfterDeadline_settlesOnlyTheTimelyOne(
-      @TempDir Path otherDirectory) throws IOException {
-    List<byte[]> packets = cluster.createPackets(1, 2);
-    PaymentId timelyId = PacketHeader.tryParse(packets.get(0)).paymentId();
-    passDeadline(packets.get(1));
-    cluster.downShards.add(1);
-    assertThat(gateway.uploadPackets(packets)).containsOnly(PENDING);
-    cluster.heldDeadlinesByPayment.put(timelyId, System.currentTimeMillis());
-    List<CopiedPacket> copies = List.copyOf(gateway.copies);
-    gateway.close();
-    cluster.restartClient();
-    cluster.downShards.clear();
-    gateway = new PipelineFixture(cluster, otherDirectory, MAX_PARTITION_BYTES);
-    waitUntil(() -> waitForReport(1) > 0);
-
-    assertThat(gateway.pipeline.replayCopies(copies).join()).isTrue();
-
-    assertThat(cluster.decisions).containsOnlyKeys(timelyId);
-  }
-
-  @Test
-  void replayCopies_timelyCopyFollowsLateCopyOfOnePacket_settlesIt() {
-    byte[] packet = cluster.createPackets(1, 1).get(0);
-    passDeadline(packet);
-    List<CopiedPacket> copies =
-        List.of(new CopiedPacket(System.currentTimeMillis(), packet), new CopiedPacket(1, packet));
-
-    assertThat(gateway.pipeline.replayCopies(copies).join()).isTrue();
-
-    assertThat(cluster.decisions).hasSize(1);
   }
 
   @Test
@@ -392,52 +264,24 @@ class PacketPipelineTest {
   }
 
   @Test
-  void backlogReport_packetWaitsForShard0_holdsExpiryOfOtherShardsAcrossRestart()
-      throws IOException {
+  void replay_packetWaitsForShard0AcrossRestart_settles() throws IOException {
     cluster.rotateKey(KeyKind.SEALING);
     cluster.downShards.add(0);
     assertThat(gateway.uploadPackets(cluster.createPackets(1, 1))).containsOnly(PENDING);
-    long deliveredAtMillis = System.currentTimeMillis();
-
-    for (int report = 0; report < 6; report++) {
-      if (report == 3) {
-        restartGateway();
-      }
-      assertThat(waitForReport(1)).isLessThanOrEqualTo(deliveredAtMillis);
-    }
+    restartGateway();
     cluster.downShards.clear();
 
-    waitUntil(() -> cluster.reportedMillisByShard.get(1) > deliveredAtMillis);
-    assertThat(cluster.decisions).hasSize(1);
-  }
-
-  /** A suspended machine's monotonic clock stops, so the shard's time seems to jump. */
-  @Test
-  void backlogReport_shardTimeJumpsAhead_keepsDeliveryTimeOfPendingPacket() {
-    waitUntil(() -> cluster.reportedMillisByShard.getOrDefault(1, 0L) > 0);
-    cluster.rotateKey(KeyKind.SEALING);
-    cluster.downShards.add(0);
-    assertThat(gateway.uploadPackets(cluster.createPackets(1, 1))).containsOnly(PENDING);
-    long deliveredAtMillis = System.currentTimeMillis();
-
-    cluster.clockOffsetMillis = 600_000;
-
-    for (int report = 0; report < 4; report++) {
-      assertThat(waitForReport(1)).isBetween(1L, deliveredAtMillis);
-    }
-    cluster.downShards.clear();
-    waitUntil(
-        () -> cluster.reportedMillisByShard.get(1) > deliveredAtMillis + cluster.clockOffsetMillis);
+    waitUntil(() -> cluster.decisions.size() == 1);
   }
 
   @Test
-  void backlogReport_slowRequestsUseAllTheirCredit_continuesAndShardStaysAvailable() {
+  void probes_slowRequestsUseAllTheirCredit_continueAndShardStaysAvailable() {
     for (int index = 0; index < 2_000; index++) {
       cluster.getShardClient().call(1, new ReadShard(), 600_000);
     }
 
-    for (int report = 0; report < 5; report++) {
-      waitForReport(1);
+    for (int count = 0; count < 5; count++) {
+      waitForProbe(1);
     }
 
     assertThat(getVerdicts(cluster.createPackets(1, 1))).allMatch(Verdict::isReceipt);
@@ -455,10 +299,7 @@ class PacketPipelineTest {
             MAX_PARTITION_BYTES,
             new FailingCrypto(ByteBuffer.wrap(packets.get(7))));
 
-    gateway
-        .spool
-        .appendPackets(new Partition(1), packets, System.nanoTime(), 0, Spool.Limit.CAPACITY)
-        .join();
+    gateway.spool.appendPackets(new Partition(1), packets, Spool.Limit.CAPACITY).join();
 
     waitUntil(() -> cluster.decisions.size() == 19);
     assertThat(gateway.uploadPackets(packets)).containsOnlyOnce(RETRY);
@@ -493,15 +334,13 @@ class PacketPipelineTest {
   }
 
   @Test
-  void submitUpload_shardFailsAfterAnswerInProgress_holdsExpiryAndSettles() {
-    waitUntil(() -> cluster.reportedMillisByShard.getOrDefault(0, 0L) > 0);
+  void submitUpload_shardFailsAfterAnswerInProgress_settles() {
     cluster.commitGate = new CompletableFuture<>();
     assertThat(gateway.startUpload(cluster.createPackets(1, 1), true, 1).join())
         .isEqualTo(new Answer(List.of(RETRY), 0));
-    long deliveredAtMillis = System.currentTimeMillis();
+
     waitUntil(() -> cluster.decisions.size() == 1);
-    waitForReport(0);
-    assertThat(waitForReport(0)).isLessThanOrEqualTo(deliveredAtMillis);
+
     assertThat(gateway.getUsedUploadRatio()).isPositive();
 
     cluster.downShards.add(1);
@@ -713,7 +552,7 @@ class PacketPipelineTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void uploadPackets_spoolCannotWriteForFiveMinutes_holdsOnlyItsShardAndSettles(boolean isConnected)
+  void uploadPackets_spoolCannotWriteForFiveMinutes_settles(boolean isConnected)
       throws IOException {
     gateway.close();
     Scheduler realTime = cluster.getShardClient().getScheduler();
@@ -727,24 +566,16 @@ class PacketPipelineTest {
     cluster.downShards.add(1);
     assertThat(gateway.startUpload(packets, isConnected, 60_000).join().results())
         .containsOnly(RETRY);
-    long answeredMillis = System.currentTimeMillis();
-    long answeredNanos = realTime.getNowNanos();
 
-    waitUntil(() -> cluster.reportedMillisByShard.getOrDefault(0, 0L) > answeredMillis);
     skippedNanos.set(TimeUnit.MINUTES.toNanos(5));
-    cluster.clockOffsetMillis = TimeUnit.MINUTES.toMillis(5);
     for (int count = 0; count < 3; count++) {
-      waitForReport(0);
+      waitForProbe(0);
     }
-    long oldestNanos =
-        CompletableFuture.supplyAsync(() -> gateway.pipeline.findOldestReceivedAtNanos(1), realTime)
-            .join();
-    assertThat(oldestNanos - answeredNanos).isNegative();
 
     cluster.saturatedShards.add(1);
     cluster.downShards.clear();
-    waitForReport(1);
-    assertThat(waitForReport(1)).isLessThanOrEqualTo(answeredMillis);
+    waitForProbe(1);
+    waitForProbe(1);
 
     cluster.saturatedShards.clear();
     waitUntil(() -> cluster.decisions.size() == 1);
@@ -833,16 +664,6 @@ class PacketPipelineTest {
         .toList();
   }
 
-  /** Makes a later upload of {@code packet} late, while expiry is held. */
-  private void passDeadline(byte[] packet) {
-    waitUntil(
-        () ->
-            cluster.reportedMillisByShard.size() == 2
-                && cluster.reportedMillisByShard.values().stream().allMatch(millis -> millis > 0));
-    cluster.heldDeadlinesByPayment.put(
-        PacketHeader.tryParse(packet).paymentId(), System.currentTimeMillis() - 60_000);
-  }
-
   private static Scheduler createOffsetScheduler(Scheduler delegate, AtomicLong offsetNanos) {
     return new Scheduler() {
       @Override
@@ -862,14 +683,9 @@ class PacketPipelineTest {
     };
   }
 
-  private long getNowNanos() {
-    return cluster.getShardClient().getScheduler().getNowNanos();
-  }
-
-  private long waitForReport(int shard) {
-    cluster.reportedMillisByShard.remove(shard);
-    waitUntil(() -> cluster.reportedMillisByShard.containsKey(shard));
-    return cluster.reportedMillisByShard.get(shard);
+  private void waitForProbe(int shard) {
+    cluster.probedShards.remove(shard);
+    waitUntil(() -> cluster.probedShards.contains(shard));
   }
 
   private void restartGateway() throws IOException {

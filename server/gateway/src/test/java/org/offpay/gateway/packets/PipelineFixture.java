@@ -10,10 +10,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -22,7 +20,6 @@ import java.util.function.BooleanSupplier;
 import org.offpay.crypto.NativeCryptoProvider;
 import org.offpay.crypto.batch.BatchVerifier;
 import org.offpay.gateway.budget.ByteBudget;
-import org.offpay.gateway.spool.CopiedPacket;
 import org.offpay.gateway.spool.Spool;
 import org.offpay.protocol.upload.UploadResult;
 
@@ -34,7 +31,7 @@ public final class PipelineFixture implements Workers, AutoCloseable {
   public final ByteBudget budget = ByteBudget.createForHeap();
   public final Spool spool;
   public final PacketPipeline pipeline;
-  final Queue<CopiedPacket> copies = new ConcurrentLinkedQueue<>();
+
   volatile boolean canStoreCopies = true;
   private final AtomicInteger jobCount = new AtomicInteger();
   private final CryptoWorkers workers = new CryptoWorkers(1);
@@ -62,15 +59,11 @@ public final class PipelineFixture implements Workers, AutoCloseable {
     spool = spoolFactory.openSpool(registry);
     pipeline =
         new PacketPipeline(
-            0,
             cluster,
             this,
             crypto,
             spool,
-            (partition, packets, minReceivedAtMillis) -> {
-              packets.forEach(packet -> copies.add(new CopiedPacket(minReceivedAtMillis, packet)));
-              return CompletableFuture.completedFuture(canStoreCopies);
-            },
+            (partition, packets) -> CompletableFuture.completedFuture(canStoreCopies),
             budget,
             1 << 14,
             registry);

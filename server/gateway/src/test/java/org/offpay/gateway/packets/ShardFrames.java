@@ -6,8 +6,8 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.IntToLongFunction;
 import org.offpay.ledger.api.Decision;
+import org.offpay.ledger.api.EntryFormat;
 import org.offpay.ledger.api.Reply;
-import org.offpay.ledger.api.ReportBacklog;
 import org.offpay.ledger.api.ShardCodec;
 import org.offpay.protocol.encoding.ByteWriter;
 
@@ -26,10 +26,6 @@ public final class ShardFrames {
     return ByteBuffer.wrap(request).getShort();
   }
 
-  public static boolean acceptsWithheld(byte[] request) {
-    return (request[2] & 2) != 0;
-  }
-
   public static byte[] getBody(byte[] request) {
     return Arrays.copyOfRange(request, 3, request.length);
   }
@@ -45,10 +41,10 @@ public final class ShardFrames {
     return response.array();
   }
 
-  public static byte[] encodeReportResult(long timeMillis) {
+  public static byte[] encodeProbeResult() {
     return new ByteWriter()
         .writeUint8(0)
-        .writeBytes(ShardCodec.encodeReply(new Reply.Success(new ReportBacklog.Result(timeMillis))))
+        .writeBytes(ShardCodec.encodeReply(new Reply.Success(EntryFormat.V6)))
         .toBytes();
   }
 }

@@ -17,42 +17,59 @@ class SpoolCodecTest {
   private final List<byte[]> packets = Stream.generate(this::createPacket).limit(4).toList();
 
   @Test
-  void decodeRecords_anyBitFlipped_losesExactlyOnePacket() {
-    byte[] content = SpoolCodec.encodeRecords(packets);
-    assertThat(SpoolCodec.decodeRecords(content).isDamaged()).isFalse();
+  void decodeCopies_anyBitFlipped_losesExactlyOnePacket() {
+    byte[] content = SpoolCodec.encodeCopies(packets);
+    assertThat(SpoolCodec.decodeCopies(content).isDamaged()).isFalse();
 
     for (int bit = 0; bit < content.length * Byte.SIZE; bit++) {
       List<byte[]> expected = new ArrayList<>(packets);
       expected.remove(bit / Byte.SIZE / (content.length / packets.size()));
-      SpoolCodec.Content decoded = SpoolCodec.decodeRecords(flipBit(content, bit));
+      SpoolCodec.Content decoded = SpoolCodec.decodeCopies(flipBit(content, bit));
       assertThat(decoded.packets()).containsExactlyElementsOf(expected);
       assertThat(decoded.isDamaged()).isTrue();
     }
   }
 
   @Test
-  void decodeFormat3_anyBitFlipped_losesOnePacketAndChangesNoTime() {
-    byte[] content =
-        SpoolCodec.encodeFormat3(
-            packets.stream().map(packet -> new CopiedPacket(packet[0], packet)).toList());
+  void decodeFormat3_anyBitFlipped_losesExactlyOnePacket() {
+    byte[] content = SpoolCodec.encodeFormat3(packets);
 
     for (int bit = 0; bit < content.length * Byte.SIZE; bit++) {
-      SpoolCodec.DatedContent decoded = SpoolCodec.decodeFormat3(flipBit(content, bit));
-      assertThat(decoded.packets())
-          .hasSize(3)
-          .allMatch(record -> record.minReceivedAtMillis() == record.packet()[0]);
+      SpoolCodec.Content decoded = SpoolCodec.decodeFormat3(flipBit(content, bit));
+      assertThat(decoded.packets()).hasSize(3).isSubsetOf(packets);
       assertThat(decoded.isDamaged()).isTrue();
     }
   }
 
   @Test
-  void decodeRecords_truncatedOrPaddedWithZeros_keepsCompleteRecords() {
-    byte[] content = SpoolCodec.encodeRecords(packets);
+  void decodeCopies_truncatedOrPaddedWithZeros_keepsCompleteRecords() {
+    byte[] content = SpoolCodec.encodeCopies(packets);
 
-    assertThat(SpoolCodec.decodeRecords(Arrays.copyOf(content, content.length - 1)).packets())
+    assertThat(SpoolCodec.decodeCopies(Arrays.copyOf(content, content.length - 1)).packets())
         .containsExactlyElementsOf(packets.subList(0, 3));
-    assertThat(SpoolCodec.decodeRecords(Arrays.copyOf(content, content.length + 512)).packets())
+    assertThat(SpoolCodec.decodeCopies(Arrays.copyOf(content, content.length + 512)).packets())
         .containsExactlyElementsOf(packets);
+  }
+
+  @Test
+  void decode_recordsOfEarlierReleases_yieldsTheirPackets() {
+    byte[] packet = packets.get(0);
+    byte[] dated = new ByteWriter().writeInt64(1_800_000_000_000L).writeBytes(packet).toBytes();
+
+    assertThat(
+            List.of(
+                SpoolCodec.decodeFormat2(encodeFrame(packet.length, packet)),
+                SpoolCodec.decodeFormat3(encodeFrame(packet.length, dated)),
+                SpoolCodec.decodeCopies(encodeFrame(dated.length, dated))))
+        .allSatisfy(content -> assertThat(content.packets()).containsExactly(packet))
+        .noneMatch(SpoolCodec.Content::isDamaged);
+  }
+
+  private static byte[] encodeFrame(int length, byte[] payload) {
+    byte[] body = new ByteWriter().writeUint16(length).writeBytes(payload).toBytes();
+    CRC32C checksum = new CRC32C();
+    checksum.update(body);
+    return new ByteWriter().writeInt32((int) checksum.getValue()).writeBytes(body).toBytes();
   }
 
   @Test

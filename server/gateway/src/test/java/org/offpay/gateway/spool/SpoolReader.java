@@ -31,7 +31,7 @@ public final class SpoolReader {
             input.skipNBytes(offset);
             byte[] records = input.readAllBytes();
             readByteCountsByFile.put(file, offset + records.length);
-            SpoolCodec.decodeFormat3(records).packets().forEach(copy -> packets.add(copy.packet()));
+            packets.addAll(SpoolCodec.decodeFormat3(records).packets());
           }
         }
       }

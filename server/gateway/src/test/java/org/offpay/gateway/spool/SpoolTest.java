@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -18,9 +17,7 @@ import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -51,11 +48,7 @@ class SpoolTest {
           assertThat(
                   spool
                       .appendPackets(
-                          partition,
-                          createPackets(packetCount, count),
-                          System.nanoTime(),
-                          0,
-                          Spool.Limit.CAPACITY)
+                          partition, createPackets(packetCount, count), Spool.Limit.CAPACITY)
                       .join())
               .isTrue();
           packetCount += count;
@@ -64,7 +57,7 @@ class SpoolTest {
     }
     drainSpool();
     assertThat(new HashSet<>(decidedNumbers)).hasSize(packetCount);
-    assertThat(SpoolFile.recoverFiles(directory, 0)).isEmpty();
+    assertThat(SpoolFile.recoverFiles(directory, 0, 0)).isEmpty();
   }
 
   @Test
@@ -75,18 +68,16 @@ class SpoolTest {
       spool.startReplay(
           ByteBudget.createForHeap(),
           Partition.REFUSED::equals,
-          (partition, packets, receivedAtNanos, minReceivedAtMillis) -> {
+          (partition, packets) -> {
             busyStart.complete(null);
             busyEnd.join();
             return CompletableFuture.completedFuture(List.of());
           });
-      spool.appendPackets(Partition.REFUSED, createPackets(0, 1), 0, 0, Spool.Limit.DISK);
+      spool.appendPackets(Partition.REFUSED, createPackets(0, 1), Spool.Limit.DISK);
       busyStart.join();
 
       boolean isDurable =
-          spool
-              .appendPackets(Partition.UNOPENED, createPackets(1, 1), 0, 0, Spool.Limit.DISK)
-              .join();
+          spool.appendPackets(Partition.UNOPENED, createPackets(1, 1), Spool.Limit.DISK).join();
       busyEnd.complete(null);
 
       assertThat(isDurable).isTrue();
@@ -97,14 +88,12 @@ class SpoolTest {
   void appendPackets_longOutage_sharesOneFileAndStoresCopiesOnce() throws IOException {
     try (Spool spool = openSpool()) {
       for (int number = 0; number < 4; number++) {
-        spool
-            .appendPackets(SHARD, createPackets(number, 2), 100 + number, 0, Spool.Limit.CAPACITY)
-            .join();
+        spool.appendPackets(SHARD, createPackets(number, 2), Spool.Limit.CAPACITY).join();
       }
-      assertThat(spool.findOldestReceivedAtNanos(List.of(SHARD), 500)).isEqualTo(100);
-      assertThat(spool.findOldestReceivedAtNanos(List.of(Partition.UNOPENED), 500)).isEqualTo(500);
+      assertThat(spool.getAgeNanos(SHARD)).isPositive();
+      assertThat(spool.getAgeNanos(Partition.UNOPENED)).isZero();
     }
-    assertThat(SpoolFile.recoverFiles(directory, 0)).hasSize(1);
+    assertThat(SpoolFile.recoverFiles(directory, 0, 0)).hasSize(1);
 
     drainSpool();
 
@@ -116,8 +105,7 @@ class SpoolTest {
     try (Spool spool = openSpool()) {
       int number = 0;
       while (spool
-          .appendPackets(
-              Partition.UNOPENED, createPackets(number, 20_000), 0, 0, Spool.Limit.CAPACITY)
+          .appendPackets(Partition.UNOPENED, createPackets(number, 20_000), Spool.Limit.CAPACITY)
           .join()) {
         number += 20_000;
       }
@@ -126,11 +114,7 @@ class SpoolTest {
               .mapToObj(
                   index ->
                       spool.appendPackets(
-                          Partition.UNOPENED,
-                          createPackets(-30 * index, 30),
-                          0,
-                          0,
-                          Spool.Limit.CAPACITY))
+                          Partition.UNOPENED, createPackets(-30 * index, 30), Spool.Limit.CAPACITY))
               .toList();
 
       assertThat(small).allMatch(CompletableFuture::join);
@@ -142,18 +126,18 @@ class SpoolTest {
     long spooledAtMillis = System.currentTimeMillis() - 61_000;
     for (int sequence = 0; sequence < 50; sequence++) {
       new SpoolFile(directory, SHARD, sequence, spooledAtMillis + sequence, 0)
-          .appendPackets(addUnknownTime(createPackets(sequence, 1)));
+          .appendPackets(createPackets(sequence, 1));
     }
     try (Spool spool = openSpool()) {
       spool.startReplay(
           ByteBudget.createForHeap(),
           partition -> true,
-          (partition, packets, receivedAtNanos, minReceivedAtMillis) ->
+          (partition, packets) ->
               createReplayer(number -> true)
-                  .replayPackets(partition, packets, receivedAtNanos, minReceivedAtMillis)
+                  .replayPackets(partition, packets)
                   .newIncompleteFuture());
       // The spool's thread runs the append after it has started the replays.
-      spool.appendPackets(SHARD, createPackets(99, 1), 0, 0, Spool.Limit.CAPACITY).join();
+      spool.appendPackets(SHARD, createPackets(99, 1), Spool.Limit.CAPACITY).join();
 
       assertThat(decidedNumbers)
           .containsExactlyElementsOf(
@@ -165,7 +149,7 @@ class SpoolTest {
   @Test
   void replay_damagedFile_losesOnePacketAndCountsError() throws IOException {
     SpoolFile file = new SpoolFile(directory, SHARD, 1, 1, 0);
-    file.appendPackets(addUnknownTime(createPackets(0, 1_500)));
+    file.appendPackets(createPackets(0, 1_500));
     byte[] content = Files.readAllBytes(Path.of(file.toString()));
     content[4] ^= 2;
     Files.write(Path.of(file.toString()), content);
@@ -180,27 +164,27 @@ class SpoolTest {
   @Test
   void readContent_emptiedOrCutBetweenRecords_isDamaged() throws IOException {
     SpoolFile file = new SpoolFile(directory, SHARD, 1, 1, 0);
-    file.appendPackets(addUnknownTime(createPackets(0, 2)));
+    file.appendPackets(createPackets(0, 2));
     Path path = Path.of(file.toString());
     byte[] content = Files.readAllBytes(path);
 
     Files.write(path, Arrays.copyOf(content, content.length / 2));
-    assertThat(file.readContent(0).isDamaged()).isTrue();
-    file.appendPackets(addUnknownTime(createPackets(2, 2)));
-    assertThat(file.readContent(0).isDamaged()).as("after a further append").isTrue();
+    assertThat(file.readContent().isDamaged()).isTrue();
+    file.appendPackets(createPackets(2, 2));
+    assertThat(file.readContent().isDamaged()).as("after a further append").isTrue();
 
     Files.write(path, new byte[0]);
-    assertThat(SpoolFile.recoverFiles(directory, 0).get(0).readContent(0).isDamaged()).isTrue();
+    assertThat(SpoolFile.recoverFiles(directory, 0, 0).get(0).readContent().isDamaged()).isTrue();
   }
 
   @Test
   void appendPackets_repeatedAfterItsRecordWasDamaged_isWrittenAgain() throws IOException {
     try (Spool spool = openSpool()) {
-      spool.appendPackets(SHARD, createPackets(7, 1), 0, 0, Spool.Limit.CAPACITY).join();
-      Path path = Path.of(SpoolFile.recoverFiles(directory, 0).get(0).toString());
+      spool.appendPackets(SHARD, createPackets(7, 1), Spool.Limit.CAPACITY).join();
+      Path path = Path.of(SpoolFile.recoverFiles(directory, 0, 0).get(0).toString());
       Files.write(path, new byte[(int) Files.size(path)]);
 
-      spool.appendPackets(SHARD, createPackets(7, 1), 0, 0, Spool.Limit.CAPACITY).join();
+      spool.appendPackets(SHARD, createPackets(7, 1), Spool.Limit.CAPACITY).join();
     }
     drainSpool();
 
@@ -210,23 +194,19 @@ class SpoolTest {
   @Test
   void replay_failsAndThenDecidesPart_keepsRestWithItsAge() throws IOException {
     new SpoolFile(directory, SHARD, 1, System.currentTimeMillis() - 61_000, 0)
-        .appendPackets(addUnknownTime(createPackets(0, 5)));
+        .appendPackets(createPackets(0, 5));
     AtomicInteger attemptCount = new AtomicInteger();
     try (Spool spool = openSpool()) {
-      long oldestNanos = spool.findOldestReceivedAtNanos(List.of(SHARD), System.nanoTime());
       spool.startReplay(
           ByteBudget.createForHeap(),
           partition -> true,
-          (partition, packets, receivedAtNanos, minReceivedAtMillis) ->
+          (partition, packets) ->
               attemptCount.incrementAndGet() == 1
                   ? CompletableFuture.failedFuture(new IOException("the shard is down"))
-                  : createReplayer(number -> number == 0)
-                      .replayPackets(partition, packets, receivedAtNanos, minReceivedAtMillis));
+                  : createReplayer(number -> number == 0).replayPackets(partition, packets));
       waitUntil(() -> attemptCount.get() > 2);
 
       assertThat(registry.get("offpay.gateway.spool.age").gauge().value()).isGreaterThan(60);
-      assertThat(spool.findOldestReceivedAtNanos(List.of(SHARD), System.nanoTime()))
-          .isEqualTo(oldestNanos);
     }
     drainSpool();
 
@@ -237,21 +217,21 @@ class SpoolTest {
   void appendPackets_burstOfLongPackets_isDurableInBoundedFiles() throws IOException {
     try (Spool spool = Spool.open(directory, 64 << 20, new SimpleMeterRegistry())) {
       CompletableFuture<Boolean> append =
-          spool.appendPackets(SHARD, createLongPackets(270), 0, 0, Spool.Limit.CAPACITY);
+          spool.appendPackets(SHARD, createLongPackets(270), Spool.Limit.CAPACITY);
 
       assertThat(append.getNow(true)).isTrue();
       assertThat(spool.isEmpty()).isFalse();
       assertThat(append.join()).isTrue();
     }
-    assertThat(SpoolFile.recoverFiles(directory, 0))
+    assertThat(SpoolFile.recoverFiles(directory, 0, 0))
         .isNotEmpty()
         .allMatch(file -> file.byteCount < 1 << 20);
   }
 
   @Test
   void replay_fileExceedsReplayShare_decidesItAndLaterFiles() throws IOException {
-    new SpoolFile(directory, SHARD, 1, 1, 0).appendPackets(addUnknownTime(createLongPackets(50)));
-    new SpoolFile(directory, SHARD, 2, 1, 0).appendPackets(addUnknownTime(createPackets(50, 1)));
+    new SpoolFile(directory, SHARD, 1, 1, 0).appendPackets(createLongPackets(50));
+    new SpoolFile(directory, SHARD, 2, 1, 0).appendPackets(createPackets(50, 1));
 
     try (Spool spool = openSpool()) {
       spool.startReplay(
@@ -269,16 +249,15 @@ class SpoolTest {
       for (int shard = 0; shard < 12; shard++) {
         durableCount +=
             spool
-                    .appendPackets(
-                        new Partition(shard), createLongPackets(3), 0, 0, Spool.Limit.CAPACITY)
+                    .appendPackets(new Partition(shard), createLongPackets(3), Spool.Limit.CAPACITY)
                     .join()
                 ? 1
                 : 0;
       }
       assertThat(durableCount).isEqualTo(2);
 
-      spool.appendPackets(new Partition(0), createLongPackets(20), 0, 0, Spool.Limit.NONE).join();
-      assertThat(spool.appendPackets(SHARD, createPackets(0, 9), 0, 0, Spool.Limit.CAPACITY).join())
+      spool.appendPackets(new Partition(0), createLongPackets(20), Spool.Limit.NONE).join();
+      assertThat(spool.appendPackets(SHARD, createPackets(0, 9), Spool.Limit.CAPACITY).join())
           .isTrue();
     }
   }
@@ -289,7 +268,7 @@ class SpoolTest {
     List<Path> paths = new ArrayList<>();
     while (paths.size() < fileCount) {
       SpoolFile file = new SpoolFile(directory, SHARD, paths.size(), 1, 0);
-      file.appendPackets(addUnknownTime(createPackets(paths.size(), 1)));
+      file.appendPackets(createPackets(paths.size(), 1));
       paths.add(Path.of(file.toString()));
     }
     // A directory with an entry takes each file's name, so that its deletion fails.
@@ -312,8 +291,7 @@ class SpoolTest {
   void replay_oldestFilesAlwaysFail_decidesLaterFile() throws IOException {
     int lastNumber = 3 * PartitionSpool.MAX_REPLAYING_FILES;
     for (int number = 0; number <= lastNumber; number++) {
-      new SpoolFile(directory, SHARD, number, 1, 0)
-          .appendPackets(addUnknownTime(createPackets(number, 1)));
+      new SpoolFile(directory, SHARD, number, 1, 0).appendPackets(createPackets(number, 1));
     }
 
     try (Spool spool = openSpool()) {
@@ -325,46 +303,6 @@ class SpoolTest {
     }
 
     assertThat(decidedNumbers).containsExactly(lastNumber);
-  }
-
-  @Test
-  void findOldestReceivedAtNanos_packetMovesToPartitionAlreadyRead_findsIt() throws IOException {
-    try (Spool spool = openSpool()) {
-      CompletableFuture<List<byte[]>> replay = new CompletableFuture<>();
-      spool.appendPackets(SHARD, createPackets(0, 1), 100, 0, Spool.Limit.CAPACITY).join();
-      spool.startReplay(
-          ByteBudget.createForHeap(),
-          SHARD::equals,
-          (partition, packets, receivedAtNanos, minReceivedAtMillis) -> replay);
-      List<Partition> movingBetweenReads =
-          new AbstractList<>() {
-            @Override
-            public int size() {
-              return 2;
-            }
-
-            @Override
-            public Partition get(int index) {
-              if (index == 0) {
-                return Partition.UNCONFIRMED;
-              }
-              spool
-                  .appendPackets(
-                      Partition.UNCONFIRMED, createPackets(0, 1), 100, 0, Spool.Limit.NONE)
-                  .join();
-              replay.complete(List.of());
-              // The spool's thread must not remove the source file in this time.
-              LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(300));
-              return SHARD;
-            }
-          };
-
-      assertThat(spool.findOldestReceivedAtNanos(movingBetweenReads, 500)).isEqualTo(100);
-    }
-  }
-
-  private static List<CopiedPacket> addUnknownTime(List<byte[]> packets) {
-    return packets.stream().map(packet -> new CopiedPacket(0, packet)).toList();
   }
 
   private static List<byte[]> createLongPackets(int count) {
@@ -385,7 +323,7 @@ class SpoolTest {
   }
 
   private Replayer createReplayer(IntPredicate isDecided) {
-    return (partition, packets, receivedAtNanos, minReceivedAtMillis) ->
+    return (partition, packets) ->
         CompletableFuture.completedFuture(
             packets.stream()
                 .filter(

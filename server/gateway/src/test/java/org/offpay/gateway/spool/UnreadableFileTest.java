@@ -14,13 +14,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.gateway.budget.ByteBudget;
 
 /** A spool file of four blocks with eight records each, of which a range cannot be read. */
@@ -46,7 +43,6 @@ class UnreadableFileTest {
     file.appendPackets(
         IntStream.range(0, 32)
             .mapToObj(number -> ByteBuffer.allocate(PACKET_BYTES).putInt(number).array())
-            .map(packet -> new CopiedPacket(0, packet))
             .toList());
   }
 
@@ -58,7 +54,7 @@ class UnreadableFileTest {
       spool.startReplay(
           ByteBudget.createForHeap(),
           partition -> true,
-          (partition, packets, receivedAtNanos, minReceivedAtMillis) -> {
+          (partition, packets) -> {
             packets.forEach(packet -> decidedNumbers.add(ByteBuffer.wrap(packet).getInt()));
             return CompletableFuture.completedFuture(List.of());
           });
@@ -69,8 +65,6 @@ class UnreadableFileTest {
       waitUntil(() -> file.failedReplayCount > 0);
       assertThat(decidedNumbers).hasSize(24).noneMatch(number -> number / 8 == 1);
       assertThat(partition.getBacklogBytes()).isZero();
-      assertThat(spool.damagedFileCount).hasValue(1);
-      assertThat(file.holdsExpiry(System.nanoTime() + TimeUnit.SECONDS.toNanos(20))).isFalse();
 
       errorEndOffset = 0;
       waitUntil(() -> partition.getByteCount() == 0);
@@ -78,39 +72,14 @@ class UnreadableFileTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void replay_unreadableBytesAndNoDecision_holdsExpiryAndStartsCheckOfCopies(
-      boolean isWholeFileUnreadable, @TempDir Path emptyDirectory) throws IOException {
-    if (isWholeFileUnreadable) {
-      errorStartOffset = 0;
-      errorEndOffset = Integer.MAX_VALUE;
-    }
-    try (Spool spool = Spool.open(emptyDirectory, 1 << 20, new SimpleMeterRegistry())) {
-      spool.startReplay(
-          ByteBudget.createForHeap(),
-          partition -> true,
-          (partition, packets, receivedAtNanos, minReceivedAtMillis) ->
-              CompletableFuture.completedFuture(packets));
-      PartitionSpool partition = new PartitionSpool(SHARD, spool);
-      partition.addFile(file);
-      spool.scheduler.execute(partition::startReplays);
-
-      waitUntil(() -> file.failedReplayCount > 0);
-      assertThat(spool.damagedFileCount).hasValue(1);
-      assertThat(file.holdsExpiry(System.nanoTime() + TimeUnit.SECONDS.toNanos(20))).isTrue();
-    }
-  }
-
   @Test
-  void readContent_noReadableBlock_throwsAndHoldsExpiryForOneHour() {
+  void readContent_noReadableBlock_throws() {
     errorStartOffset = 0;
     errorEndOffset = Integer.MAX_VALUE;
 
-    assertThatIOException().isThrownBy(() -> file.readContent(0));
+    assertThatIOException().isThrownBy(() -> file.readContent());
 
-    assertThat(file.holdsExpiry(TimeUnit.MINUTES.toNanos(59))).isTrue();
-    assertThat(file.holdsExpiry(TimeUnit.MINUTES.toNanos(60))).isFalse();
+    assertThat(file.hasUnreadBytes()).isTrue();
   }
 
   private SeekableByteChannel injectErrors(SeekableByteChannel channel) {

@@ -22,7 +22,6 @@ public record Decision(Outcome outcome, int signingKeyId, long decidedAtMillis) 
   /** The length of a payment in a batch: the signed payment, then a 16-bit signing key id. */
   public static final int PAYMENT_LENGTH = PaymentLayout.SIGNED_LENGTH + Short.BYTES;
 
-  private static final int WITHHELD_CODE = 0xF;
   private static final int KEY_ID_SHIFT = 4;
   private static final int TIME_SHIFT = KEY_ID_SHIFT + Short.SIZE;
 
@@ -36,23 +35,6 @@ public record Decision(Outcome outcome, int signingKeyId, long decidedAtMillis) 
   /** Packs an outcome that the shard does not record. */
   public static long pack(Outcome outcome) {
     return pack(outcome, 0, 0);
-  }
-
-  /**
-   * Packs the answer to a payment whose upload deadline has passed while expiry is held. Only its
-   * gateway knows whether it arrived in time, and another gateway may still hold a timely copy.
-   */
-  public static long packWithheld(long uploadDeadlineMillis) {
-    return (uploadDeadlineMillis << TIME_SHIFT) | WITHHELD_CODE;
-  }
-
-  public static boolean isWithheld(long packed) {
-    return (packed & 0xF) == WITHHELD_CODE;
-  }
-
-  /** Reverses {@link #packWithheld}. */
-  public static long getUploadDeadlineMillis(long withheld) {
-    return withheld >>> TIME_SHIFT;
   }
 
   /** Reverses {@link #pack(Outcome, int, long)}. */

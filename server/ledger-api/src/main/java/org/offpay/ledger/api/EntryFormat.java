@@ -23,7 +23,10 @@ public final class EntryFormat {
   /** As {@link #V3}, for the commands, rules and tables of release 0.7.0. */
   public static final int V5 = 5;
 
-  /** As {@link #V3}, for the commands, rules and tables of release 0.8.0. */
+  /**
+   * Adds the leader's elapsed time to the header, and enables the commands, rules and tables of
+   * release 0.8.0.
+   */
   public static final int V6 = 6;
 
   private EntryFormat() {}

@@ -13,6 +13,7 @@ import org.offpay.ledger.api.command.CloseCompensation;
 import org.offpay.ledger.api.command.CloseOpenWrite;
 import org.offpay.ledger.api.command.Compensate;
 import org.offpay.ledger.api.command.CompensateClaim;
+import org.offpay.ledger.api.command.ControlExpiry;
 import org.offpay.ledger.api.command.CreateWallet;
 import org.offpay.ledger.api.command.CutSnapshot;
 import org.offpay.ledger.api.command.Deposit;
@@ -44,6 +45,7 @@ import org.offpay.ledger.api.command.ResolveWalletReference;
 import org.offpay.ledger.api.command.ResumeFeedConsumer;
 import org.offpay.ledger.api.command.RevokeDevice;
 import org.offpay.ledger.api.command.SealOutbox;
+import org.offpay.ledger.api.command.SetExpiryMargin;
 import org.offpay.ledger.api.command.SetFeedCursor;
 import org.offpay.ledger.api.command.SetFeedStart;
 import org.offpay.ledger.api.command.SetOrderedStatus;
@@ -73,6 +75,7 @@ import org.offpay.ledger.api.query.ListPayments;
 import org.offpay.ledger.api.query.ListRestoreClaims;
 import org.offpay.ledger.api.query.ReadConfirmedTime;
 import org.offpay.ledger.api.query.ReadEntryFormat;
+import org.offpay.ledger.api.query.ReadExpiry;
 import org.offpay.ledger.api.query.ReadFeed;
 import org.offpay.ledger.api.query.ReadFeedExtent;
 import org.offpay.ledger.api.query.ReadFormerKey;
@@ -195,7 +198,10 @@ public final class ShardCodec {
           ListExcludedWalletIds.class,
           HoldClaim.class,
           CheckPayerKey.class,
-          CheckRegistration.class);
+          CheckRegistration.class,
+          SetExpiryMargin.class,
+          ControlExpiry.class,
+          ReadExpiry.class);
 
   private static final ClassValue<Class<?>> RESULT_TYPES =
       new ClassValue<>() {

@@ -107,7 +107,7 @@ final class Dispatcher {
     int requestCount = 0;
     for (ShardRoute route : routes) {
       int previousCount = paymentCount + requestCount;
-      requestCount += route.getQueue(TrafficClass.REPORTS).sendOperations();
+      requestCount += route.getQueue(TrafficClass.PROBES).sendOperations();
       requestCount += route.getQueue(TrafficClass.REQUESTS).sendOperations();
       requestCount += route.getQueue(TrafficClass.BALANCES).sendOperations();
       paymentCount += route.getQueue(TrafficClass.PAYMENTS).sendOperations();

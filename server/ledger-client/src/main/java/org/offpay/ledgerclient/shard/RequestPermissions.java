@@ -13,6 +13,7 @@ import org.offpay.ledger.api.command.AcknowledgeTransfer;
 import org.offpay.ledger.api.command.AdvanceClock;
 import org.offpay.ledger.api.command.AdvanceExpiry;
 import org.offpay.ledger.api.command.ApplyTransfer;
+import org.offpay.ledger.api.command.ControlExpiry;
 import org.offpay.ledger.api.command.CutSnapshot;
 import org.offpay.ledger.api.command.EnrolKey;
 import org.offpay.ledger.api.command.FileClaim;
@@ -28,6 +29,7 @@ import org.offpay.ledger.api.command.RecordRefusal;
 import org.offpay.ledger.api.command.Refund;
 import org.offpay.ledger.api.command.RefundById;
 import org.offpay.ledger.api.command.SealOutbox;
+import org.offpay.ledger.api.command.SetExpiryMargin;
 import org.offpay.ledger.api.command.SetFeedStart;
 import org.offpay.ledger.api.command.SetShardCount;
 import org.offpay.ledger.api.command.SetSilentGateways;
@@ -42,6 +44,7 @@ import org.offpay.ledger.api.query.ListRestoreClaims;
 import org.offpay.ledger.api.query.Query;
 import org.offpay.ledger.api.query.ReadConfirmedTime;
 import org.offpay.ledger.api.query.ReadEntryFormat;
+import org.offpay.ledger.api.query.ReadExpiry;
 import org.offpay.ledger.api.query.ReadNames;
 import org.offpay.ledger.api.query.ReadPendingCredits;
 import org.offpay.ledger.api.query.ReadShard;
@@ -116,6 +119,7 @@ final class RequestPermissions {
     }
     if (request instanceof AdvanceExpiry
         || request instanceof AdvanceClock
+        || request instanceof SetExpiryMargin
         || request instanceof SetSilentGateways) {
       return false;
     }
@@ -132,7 +136,8 @@ final class RequestPermissions {
               || request instanceof SetShardCount
               || request instanceof GetDocument
               || request instanceof ReadShard
-              || request instanceof ReadConfirmedTime;
+              || request instanceof ReadConfirmedTime
+              || request instanceof ReadExpiry;
       case PUBLIC_GATEWAY ->
           !(request instanceof PutDocument put) || put.name().equals(caller.name() + "-protocol");
       case GATEWAY, BANK_GATEWAY -> !isTransferStep && !changesCluster(request);
@@ -144,6 +149,7 @@ final class RequestPermissions {
   private static boolean changesCluster(ShardRequest<?> request) {
     return request instanceof SetShardCount
         || request instanceof ConfirmTime
+        || request instanceof ControlExpiry
         || request instanceof SetFeedStart
         || (request instanceof PutDocumentOnce once && changesCluster(once.update()))
         || (request instanceof PutDocument put && OPERATOR_DOCUMENTS.contains(put.name()));

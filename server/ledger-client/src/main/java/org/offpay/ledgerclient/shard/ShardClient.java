@@ -14,9 +14,9 @@ import org.offpay.cluster.config.Topology;
 import org.offpay.cluster.monitoring.StageTimers;
 import org.offpay.ledger.api.Cbor;
 import org.offpay.ledger.api.Decision;
-import org.offpay.ledger.api.ReportBacklog;
 import org.offpay.ledger.api.ShardCodec;
 import org.offpay.ledger.api.ShardRequest;
+import org.offpay.ledger.api.query.ReadEntryFormat;
 import org.offpay.transport.NodeCaller;
 import org.offpay.transport.NodeLinks;
 import org.offpay.transport.RpcException;
@@ -134,15 +134,15 @@ public final class ShardClient implements AutoCloseable {
    */
   public CompletableFuture<long[]> submitPayments(
       int shard, byte[] payments, PaymentSource source, long timeoutMillis) {
-    return submitPayments(shard, payments, source, /* acceptsWithheld= */ false, timeoutMillis);
+    return submitPayments(shard, payments, source, /* acceptsDeferred= */ false, timeoutMillis);
   }
 
-  /** With {@code acceptsWithheld}, a result can also be {@link Decision#packWithheld}. */
+  /** With {@code acceptsDeferred}, a result can also be {@link Decision#DEFERRED}. */
   public CompletableFuture<long[]> submitPayments(
       int shard,
       byte[] payments,
       PaymentSource source,
-      boolean acceptsWithheld,
+      boolean acceptsDeferred,
       long timeoutMillis) {
     lastPaymentNanos = scheduler.getNowNanos();
     int paymentCount = ShardMessages.validatePayments(shard, ByteBuffer.wrap(payments));
@@ -152,7 +152,7 @@ public final class ShardClient implements AutoCloseable {
         createOperation(
             payments,
             source == PaymentSource.REPLAY,
-            acceptsWithheld ? ShardMessages.ACCEPTS_WITHHELD : 0,
+            acceptsDeferred ? ShardMessages.ACCEPTS_DEFERRED : 0,
             timeoutMillis,
             answer -> readDecisions(answer, paymentCount)));
   }
@@ -193,7 +193,7 @@ public final class ShardClient implements AutoCloseable {
     }
     return submitOperation(
         shard,
-        request instanceof ReportBacklog ? TrafficClass.REPORTS : TrafficClass.REQUESTS,
+        request instanceof ReadEntryFormat ? TrafficClass.PROBES : TrafficClass.REQUESTS,
         createOperation(
             ShardCodec.encodeRequest(request),
             /* isReplay= */ false,

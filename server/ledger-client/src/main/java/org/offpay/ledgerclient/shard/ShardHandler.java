@@ -26,11 +26,10 @@ public interface ShardHandler {
   CompletableFuture<long[]> decidePayments(int shard, ByteBuffer payments);
 
   /**
-   * Like {@link #decidePayments}, but answers {@code Decision.packWithheld} for a new payment whose
-   * upload deadline has passed while expiry is held, and {@code Decision.DEFERRED} for a possible
-   * copy if the archive is too slow.
+   * Like {@link #decidePayments}, but answers {@code Decision.DEFERRED} for a possible copy if the
+   * archive is too slow.
    */
-  default CompletableFuture<long[]> decideOrWithholdPayments(int shard, ByteBuffer payments) {
+  default CompletableFuture<long[]> decideOrDeferPayments(int shard, ByteBuffer payments) {
     return decidePayments(shard, payments);
   }
 

@@ -16,11 +16,14 @@ import org.offpay.protocol.WalletId;
 final class ShardMessages {
   static final int REQUEST_HEADER_BYTES = 3;
 
+  /** The flag of a call whose payments may be answered with {@link Decision#DEFERRED}. */
+  static final int ACCEPTS_DEFERRED = 4;
+
   /**
-   * The flag of a call whose payments may be {@linkplain Decision#packWithheld withheld}. Releases
-   * before 0.7.0 neither set nor read it.
+   * The same from a gateway of release 0.7.0. Nodes of that release answer it with a further
+   * result, for late payments, so later gateways do not set it.
    */
-  static final int ACCEPTS_WITHHELD = 2;
+  static final int LEGACY_ACCEPTS_DEFERRED = 2;
 
   private static final byte ANSWER = 0;
   private static final byte NOT_LEADER = 1;

@@ -53,15 +53,16 @@ public final class ShardServer {
   }
 
   private CompletableFuture<byte[]> handlePayments(ByteBuf payload) {
-    boolean acceptsWithheld =
-        (payload.getByte(payload.readerIndex() + Short.BYTES) & ShardMessages.ACCEPTS_WITHHELD)
+    boolean acceptsDeferred =
+        (payload.getByte(payload.readerIndex() + Short.BYTES)
+                & (ShardMessages.ACCEPTS_DEFERRED | ShardMessages.LEGACY_ACCEPTS_DEFERRED))
             != 0;
     int shard = payload.getUnsignedShort(payload.readerIndex());
     ByteBuffer payments = payload.skipBytes(ShardMessages.REQUEST_HEADER_BYTES).nioBuffer();
     ShardMessages.validatePayments(shard, payments);
     CompletableFuture<long[]> decisions =
-        acceptsWithheld
-            ? handler.decideOrWithholdPayments(shard, payments)
+        acceptsDeferred
+            ? handler.decideOrDeferPayments(shard, payments)
             : handler.decidePayments(shard, payments);
     return decisions.thenApply(ShardServer::encodeDecisions);
   }

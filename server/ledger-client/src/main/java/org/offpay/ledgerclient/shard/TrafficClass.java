@@ -23,8 +23,8 @@ enum TrafficClass {
 
   /** A request may wait for a scan or for another shard, so its target is its default timeout. */
   REQUESTS(Service.SHARD, 0, 256 << 10, 2 << 20, ShardClient.DEFAULT_TIMEOUT_MILLIS),
-  /** A backlog report that waited behind slow requests would hold expiry back. */
-  REPORTS(Service.SHARD, 0, 64 << 10, 64 << 10, ShardClient.DEFAULT_TIMEOUT_MILLIS);
+  /** A probe that waited behind slow requests would make its shard seem unreachable. */
+  PROBES(Service.SHARD, 0, 64 << 10, 64 << 10, ShardClient.DEFAULT_TIMEOUT_MILLIS);
 
   final Service service;
 

@@ -6,6 +6,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntSupplier;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
@@ -44,6 +46,9 @@ public final class Proposer implements AutoCloseable {
 
   /** The entries that may have been unapplied when a queued payment was found to be undecided. */
   private final List<ProposedEntry> recentEntries = new ArrayList<>();
+
+  /** The monotonic time of this leader's previous entry, or of the start of its term. */
+  private final AtomicLong previousEntryMillis = new AtomicLong(Long.MAX_VALUE);
 
   /** {@code readExecutor} runs the reads that the apply thread does not. */
   public Proposer(Executor readExecutor, StageTimers stageTimers) {
@@ -97,6 +102,14 @@ public final class Proposer implements AutoCloseable {
     PendingRead<T> pending = new PendingRead<>(read, new CompletableFuture<>());
     queue.addReadBarrier(pending);
     return pending.result();
+  }
+
+  /**
+   * Proposes the first entry of a term, whose elapsed time excludes the time without this leader.
+   */
+  public void startTerm() {
+    previousEntryMillis.set(TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+    requestTick();
   }
 
   /** Ensures that another entry is proposed, which advances time and runs one maintenance step. */
@@ -173,6 +186,9 @@ public final class Proposer implements AutoCloseable {
                 }
               }
             });
+    long nowMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    long elapsedMillis = nowMillis - previousEntryMillis.getAndSet(nowMillis);
+    encoder.setLeaderElapsed(timing.hasClockReading() ? Math.max(0, elapsedMillis) : 0);
     group.proposeEntry(entry.getEncodedEntry(), entry);
   }
 

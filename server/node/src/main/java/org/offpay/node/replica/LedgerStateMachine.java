@@ -16,6 +16,7 @@ import org.offpay.ledger.EntryResult;
 import org.offpay.ledger.Ledger;
 import org.offpay.ledger.LedgerMemory;
 import org.offpay.ledger.LogEntryEncoder;
+import org.offpay.ledger.api.query.ExpiryState;
 import org.offpay.ledger.api.query.ShardState;
 import org.offpay.node.proposal.ProposedEntry;
 import org.offpay.node.proposal.Proposer;
@@ -47,6 +48,7 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
   private volatile ShardStore store;
   private volatile Ledger ledger;
   private volatile ShardState state;
+  private volatile ExpiryState expiryState;
 
   /** When the latest applied entry was proposed, or null if another leader proposed it. */
   private volatile @Nullable Long timeReadAtNanos;
@@ -94,6 +96,11 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
     return state;
   }
 
+  /** As {@link #getState}. */
+  ExpiryState getExpiryState() {
+    return expiryState;
+  }
+
   /** Returns whether the shard's time is known to be at most {@code maxAgeNanos} old. */
   boolean hasCurrentTime(long maxAgeNanos) {
     Long readAtNanos = timeReadAtNanos;
@@ -136,6 +143,7 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
     timeLowerBound.recordTime(
         ledger.getClockState().confirmedMillis(), BootClock.SYSTEM.getUptimeMillis());
     state = ledger.getState();
+    expiryState = ledger.getExpiryState();
     if (isLeader && ledger.isMaintenanceDue()) {
       proposer.requestTick();
     }
@@ -187,7 +195,7 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
   public void onLeaderStart(long term) {
     isLeader = true;
     store.setArchiveCached(true);
-    proposer.requestTick();
+    proposer.startTerm();
   }
 
   @Override
@@ -210,6 +218,7 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
     store = openedStore;
     ledger = Ledger.open(shard, foundingShardCount, store.getRows(), store.getArchive(), memory);
     state = ledger.getState();
+    expiryState = ledger.getExpiryState();
   }
 
   @Override

@@ -43,6 +43,8 @@ import org.offpay.ledger.api.command.Command;
 import org.offpay.ledger.api.command.CutSnapshot;
 import org.offpay.ledger.api.command.IssueAllowance;
 import org.offpay.ledger.api.command.IssueCappedAllowance;
+import org.offpay.ledger.api.command.SetExpiryMargin;
+import org.offpay.ledger.api.query.ExpiryState;
 import org.offpay.ledger.api.query.GetDocument;
 import org.offpay.ledger.api.query.Query;
 import org.offpay.ledger.api.query.ReadShard;
@@ -114,6 +116,7 @@ public final class ShardReplica implements AutoCloseable {
       ShardClient shardClient,
       ReplicaResources resources,
       TimeLowerBound timeLowerBound,
+      Supplier<SetExpiryMargin> marginSource,
       StoreLimits storeLimits)
       throws IOException {
     this.shard = shard;
@@ -159,10 +162,10 @@ public final class ShardReplica implements AutoCloseable {
     timekeeper =
         new Timekeeper(
             group,
-            stateMachine::getLedger,
-            shardClient::getTopology,
+            stateMachine,
             new InheritedTime(shard, shardClient),
-            timeLowerBound);
+            timeLowerBound,
+            marginSource);
     proposer.start("proposer-" + shard, group, this::selectEntryFormat, this::createTiming);
     scheduler = CriticalThreads.createScheduler("transfers-" + shard);
     transferSender =
@@ -173,16 +176,15 @@ public final class ShardReplica implements AutoCloseable {
 
   /** See {@link ShardHandler#decidePayments}. Copies of recorded payments do not reach the log. */
   public CompletableFuture<long[]> decidePayments(ByteBuffer payments) {
-    return decidePayments(payments, 0, Long.MAX_VALUE);
+    return decidePayments(payments, Long.MAX_VALUE);
   }
 
-  /** See {@link ShardHandler#decideOrWithholdPayments}. */
-  public CompletableFuture<long[]> decideOrWithholdPayments(ByteBuffer payments) {
-    return decidePayments(payments, System.currentTimeMillis(), LOOKUP_TIMEOUT_NANOS);
+  /** See {@link ShardHandler#decideOrDeferPayments}. */
+  public CompletableFuture<long[]> decideOrDeferPayments(ByteBuffer payments) {
+    return decidePayments(payments, LOOKUP_TIMEOUT_NANOS);
   }
 
-  private CompletableFuture<long[]> decidePayments(
-      ByteBuffer payments, long nowMillis, long lookupTimeoutNanos) {
+  private CompletableFuture<long[]> decidePayments(ByteBuffer payments, long lookupTimeoutNanos) {
     requireCompleteHistory();
     return serveCall(
         paymentLimit,
@@ -192,7 +194,7 @@ public final class ShardReplica implements AutoCloseable {
           long startNanos = System.nanoTime();
           byte[] copy = new byte[payments.remaining()];
           payments.get(copy);
-          return screenPayments(copy, nowMillis)
+          return screenPayments(copy)
               .thenCompose(
                   screening ->
                       decideScreenedPayments(copy, screening, startNanos, lookupTimeoutNanos));
@@ -207,8 +209,8 @@ public final class ShardReplica implements AutoCloseable {
     if (request instanceof Command<?> command) {
       return serveCall(commandLimit, encoded.length, () -> submitCommand(command, encoded));
     }
-    if (request instanceof ReportBacklog report) {
-      return serveCall(queryLimit, encoded.length, () -> recordBacklog(report));
+    if (request instanceof ReportBacklog) {
+      return serveCall(queryLimit, encoded.length, this::answerLegacyReport);
     }
     if (request instanceof ConfirmTime confirmation) {
       return serveCall(commandLimit, encoded.length, () -> confirmTime(confirmation));
@@ -268,18 +270,8 @@ public final class ShardReplica implements AutoCloseable {
     return stateMachine.getState();
   }
 
-  /** Returns how far the gateways' reports, or an unfinished upgrade, hold expiry back. */
-  public long getExpiryHoldMillis() {
-    ShardState state = getState();
-    long limitMillis = timekeeper.getExpiryLimitMillis();
-    return group.isLeader()
-        ? Math.max(0, state.timeMillis() - Math.max(limitMillis, state.expiryTimeMillis()))
-        : 0;
-  }
-
-  /** Returns the gateway that holds a leader's expiry back furthest. */
-  public int findLimitingGatewayId() {
-    return timekeeper.findLimitingGatewayId();
+  public ExpiryState getExpiryState() {
+    return stateMachine.getExpiryState();
   }
 
   /** Returns how far this node's wall clock is ahead of the confirmed time of a current replica. */
@@ -315,16 +307,16 @@ public final class ShardReplica implements AutoCloseable {
   }
 
   private String describeShardProblem() {
-    return group.isExportOnly() ? EXPORT_ONLY_DETAIL : timekeeper.describeSilentGateways();
+    return group.isExportOnly() ? EXPORT_ONLY_DETAIL : "";
   }
 
-  private CompletableFuture<PaymentScreening> screenPayments(byte[] payments, long nowMillis) {
+  private CompletableFuture<PaymentScreening> screenPayments(byte[] payments) {
     boolean isSmall = payments.length <= MAX_INLINE_CHECK_PAYMENTS * Decision.PAYMENT_LENGTH;
     PaymentScreening screening =
-        isSmall ? stateMachine.getLedger().tryScreenPayments(payments, nowMillis) : null;
+        isSmall ? stateMachine.getLedger().tryScreenPayments(payments) : null;
     return screening != null
         ? CompletableFuture.completedFuture(screening)
-        : readLedger(ledger -> ledger.screenPayments(payments, nowMillis), resources.copyExecutor);
+        : readLedger(ledger -> ledger.screenPayments(payments), resources.copyExecutor);
   }
 
   private CompletableFuture<long[]> decideScreenedPayments(
@@ -438,9 +430,11 @@ public final class ShardReplica implements AutoCloseable {
                         limit.refuseAllowance(shard, fullNode.get())));
   }
 
-  private CompletableFuture<Reply> recordBacklog(ReportBacklog report) {
+  private CompletableFuture<Reply> answerLegacyReport() {
     requireLeader();
-    return CompletableFuture.completedFuture(new Reply.Success(timekeeper.recordReport(report)));
+    long confirmedMillis = stateMachine.getLedger().getClockState().confirmedMillis();
+    return CompletableFuture.completedFuture(
+        new Reply.Success(new ReportBacklog.Result(confirmedMillis)));
   }
 
   private CompletableFuture<Reply> confirmTime(ConfirmTime request) {
@@ -500,7 +494,7 @@ public final class ShardReplica implements AutoCloseable {
 
   private void runPeriodicTasks() {
     try {
-      timekeeper.resetSilenceUnlessLeader();
+
       if (group.isLeader()) {
         proposer.requestTick();
         if (!group.isExportOnly()) {

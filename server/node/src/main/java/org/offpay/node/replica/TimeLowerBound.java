@@ -18,18 +18,6 @@ public final class TimeLowerBound {
     minBootTimeMillis.accumulateAndGet(confirmedMillis - uptimeMillis, Math::max);
   }
 
-  /**
-   * Notes a gateway's report, which is a confirmed time plus the gateway's uptime since, and so
-   * spans the nodes' reboots.
-   */
-  public void recordGatewayTime(long reportedMillis, ClockState state, AdvanceClock reading) {
-    // The bound on the gap excludes a time that release 0.6.0 derived from clocks that are ahead.
-    if (reportedMillis <= state.confirmedMillis() + ClockState.MAX_GRADUAL_GAP_MILLIS) {
-      recordTime(
-          Math.max(0, Math.min(reportedMillis, reading.wallMillis())), reading.uptimeMillis());
-    }
-  }
-
   /** Returns the bound at {@code uptimeMillis}, or 0 if none is known. */
   public long getTimeMillis(long uptimeMillis) {
     long bootTimeMillis = minBootTimeMillis.get();

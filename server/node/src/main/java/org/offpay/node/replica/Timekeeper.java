@@ -4,7 +4,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
-import org.offpay.cluster.config.Topology;
 import org.offpay.consensus.RaftGroup;
 import org.offpay.ledger.ClockState;
 import org.offpay.ledger.Ledger;
@@ -12,45 +11,41 @@ import org.offpay.ledger.api.ConfirmTime;
 import org.offpay.ledger.api.EntryFormat;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
-import org.offpay.ledger.api.ReportBacklog;
 import org.offpay.ledger.api.command.AdvanceClock;
-import org.offpay.ledger.api.command.AdvanceExpiry;
 import org.offpay.ledger.api.command.Command;
+import org.offpay.ledger.api.command.ControlExpiry;
+import org.offpay.ledger.api.command.SetExpiryMargin;
 import org.offpay.node.proposal.EntryTiming;
 
-/** Creates the commands with which a leader advances its shard's times. Thread-safe. */
+/**
+ * Creates the commands with which a leader advances its shard's times, and keeps its expiry margin
+ * that of the policy. Thread-safe.
+ */
 final class Timekeeper {
   private final RaftGroup<?> group;
-  private final Supplier<Ledger> ledgerSource;
-  private final Supplier<Topology> topologySource;
+  private final LedgerStateMachine stateMachine;
   private final InheritedTime inheritedTime;
   private final TimeLowerBound lowerBound;
-  private final GatewayBacklogs backlogs = new GatewayBacklogs();
-  private volatile long expiryLimitMillis;
+  private final Supplier<SetExpiryMargin> marginSource;
 
   Timekeeper(
       RaftGroup<?> group,
-      Supplier<Ledger> ledgerSource,
-      Supplier<Topology> topologySource,
+      LedgerStateMachine stateMachine,
       InheritedTime inheritedTime,
-      TimeLowerBound lowerBound) {
-    this.lowerBound = lowerBound;
+      TimeLowerBound lowerBound,
+      Supplier<SetExpiryMargin> marginSource) {
     this.group = group;
-    this.ledgerSource = ledgerSource;
-    this.topologySource = topologySource;
+    this.stateMachine = stateMachine;
     this.inheritedTime = inheritedTime;
+    this.lowerBound = lowerBound;
+    this.marginSource = marginSource;
   }
 
-  /** Returns the limit that the gateways' reports put on the latest entry. */
-  long getExpiryLimitMillis() {
-    return expiryLimitMillis;
-  }
-
-  /** Omits the commands that some replica cannot apply yet. Before format 3, nothing expires. */
+  /** Omits the commands that some replica cannot apply yet. Before format 6, nothing expires. */
   EntryTiming createTiming(long majorityTimeMillis) {
     // Read first: a leader has applied all earlier terms, so a time of 0 then means a new shard.
     boolean isLeader = group.isLeader();
-    Ledger ledger = ledgerSource.get();
+    Ledger ledger = stateMachine.getLedger();
     ClockState applied = ledger.getClockState();
     int format = ledger.getAppliedFormatVersion();
     boolean startsConfirmedTime =
@@ -75,63 +70,15 @@ final class Timekeeper {
     readings.addAll(lowerBound.createReadings(start, reading, format));
     long timeMillis = applyReadings(applied, readings, format).timeMillis();
     List<Command<?>> commands = new ArrayList<>(readings);
-    if (isLeader && format >= EntryFormat.V3) {
-      Topology topology = topologySource.get();
-      long limitMillis =
-          backlogs.computeLimitMillis(
-              listGatewayIds(topology), topology.findNextGatewayId(), reading.uptimeMillis());
-      expiryLimitMillis = limitMillis;
-      commands.add(new AdvanceExpiry(limitMillis, /* maxHoldMillis= */ Long.MAX_VALUE));
+    SetExpiryMargin margin = marginSource.get();
+    if (margin.policyVersion() > stateMachine.getExpiryState().policyVersion()) {
+      commands.add(margin);
+    }
+    if (applied.confirmedMillis() == 0 && inheritedTime.isExpiryStopped()) {
+      commands.add(new ControlExpiry(ControlExpiry.Action.STOP));
     }
     commands.removeIf(command -> command.getRequiredFormat() > format);
     return new EntryTiming(timeMillis, commands);
-  }
-
-  /** Answers with the confirmed time, because that is what the gateway's later reports limit. */
-  ReportBacklog.Result recordReport(ReportBacklog report) {
-    Ledger ledger = ledgerSource.get();
-    ClockState applied = ledger.getClockState();
-    int format = ledger.getAppliedFormatVersion();
-    AdvanceClock reading = createReading(group.getMajorityTimeMillis(), false);
-    lowerBound.recordGatewayTime(report.oldestReceivedAtMillis(), applied, reading);
-    long confirmedMillis =
-        applied.confirmedMillis() == 0
-            ? applied.timeMillis()
-            : applyReadings(applied, lowerBound.createReadings(applied, reading, format), format)
-                .confirmedMillis();
-    backlogs.recordReport(report, confirmedMillis, reading.uptimeMillis());
-    return new ReportBacklog.Result(confirmedMillis);
-  }
-
-  /** Called about once a second, whatever the replica's role. */
-  void resetSilenceUnlessLeader() {
-    if (!group.isLeader()) {
-      backlogs.resetSilence();
-    }
-  }
-
-  int findLimitingGatewayId() {
-    Topology topology = topologySource.get();
-    return backlogs.findLimitingId(listGatewayIds(topology), topology.findNextGatewayId());
-  }
-
-  /** For operators; empty unless a gateway is silent. */
-  String describeSilentGateways() {
-    List<String> names =
-        backlogs
-            .listSilentIds(listGatewayIds(topologySource.get()), BootClock.SYSTEM.getUptimeMillis())
-            .stream()
-            .map(id -> "gateway-" + id)
-            .toList();
-    return names.isEmpty()
-        ? ""
-        : "no escrow is released without a report from "
-            + String.join(", ", names)
-            + "; start or reconnect each, or run 'offpay topology remove' for it";
-  }
-
-  private static List<Integer> listGatewayIds(Topology topology) {
-    return topology.gateways().stream().map(Topology.Gateway::id).toList();
   }
 
   private static ClockState applyReadings(
@@ -146,7 +93,7 @@ final class Timekeeper {
   /** Returns the command that confirms this node's wall clock, or refuses {@code request}. */
   AdvanceClock createConfirmation(ConfirmTime request) {
     long wallMillis = System.currentTimeMillis();
-    long confirmedMillis = ledgerSource.get().getClockState().confirmedMillis();
+    long confirmedMillis = stateMachine.getLedger().getClockState().confirmedMillis();
     if (Math.abs(wallMillis - request.approximateMillis()) > ClockState.MAX_GRADUAL_GAP_MILLIS) {
       throw createRefusal(wallMillis, "does not match the given time", request.approximateMillis());
     }

@@ -17,11 +17,13 @@ import org.offpay.cluster.config.Topology;
 import org.offpay.cluster.tls.Identity;
 import org.offpay.cluster.tls.TlsCredentials;
 import org.offpay.consensus.RaftHost;
+import org.offpay.ledger.api.command.SetExpiryMargin;
 import org.offpay.ledgerclient.shard.ShardClient;
 import org.offpay.node.replica.ReplicaDirectory;
 import org.offpay.node.replica.ReplicaResources;
 import org.offpay.node.replica.ShardReplica;
 import org.offpay.node.replica.TimeLowerBound;
+import org.offpay.protocol.Allowance;
 import org.offpay.storage.StoreLimits;
 import org.offpay.transport.NodeLinks;
 import org.offpay.transport.RpcServer;
@@ -72,6 +74,7 @@ final class LoopbackShard implements Closeable {
               client,
               resources,
               new TimeLowerBound(),
+              () -> new SetExpiryMargin(0, Allowance.DEFAULT_EXPIRY_MARGIN_MILLIS),
               StoreLimits.DEFAULT);
       components.push(replica::close);
       replicas.add(replica);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
+import org.offpay.ledger.api.query.ExpiryState;
 
 class InheritedTimeTest {
   private static final long TIME_MILLIS = 1_800_000_000_000L;
@@ -17,13 +18,19 @@ class InheritedTimeTest {
               CompletableFuture.completedFuture(0L),
               CompletableFuture.completedFuture(TIME_MILLIS))
           .iterator();
-  private final InheritedTime time = new InheritedTime(1, true, responses::next);
+  private final InheritedTime time =
+      new InheritedTime(
+          1,
+          true,
+          responses::next,
+          () -> CompletableFuture.completedFuture(new ExpiryState(0, 0, 0, 0, true, 0)));
 
   @Test
   void fetchIfAdded_shard0AnswersLate_waitsForItsTime() {
     assertThat(time.fetchIfAdded(() -> true)).isTrue();
     assertThat(time.getTimeMillis(BootClock.SYSTEM.getUptimeMillis()))
         .isBetween(TIME_MILLIS, TIME_MILLIS + 60_000);
+    assertThat(time.isExpiryStopped()).isTrue();
   }
 
   @Test

@@ -4,7 +4,8 @@ import org.offpay.ledger.api.Done;
 import org.offpay.ledger.api.EntryFormat;
 
 /**
- * Advances a shard's expiry time. Only its leader issues this command.
+ * Advanced a shard's expiry time in entry formats 3 to 5, whose logs must still replay. Only
+ * leaders of releases before 0.8.0 issue this command.
  *
  * @param limitMillis when the oldest packet that a gateway may still hold was received
  * @param maxHoldMillis how much time with a leader the expiry time may lag, whatever the limit

@@ -36,6 +36,8 @@ public sealed interface Command<R> extends ShardRequest<R>
         PutDocument,
         SetShardCount,
         AdvanceExpiry,
+        ControlExpiry,
+        SetExpiryMargin,
         AdvanceClock,
         SetSilentGateways,
         SetFeedCursor,

@@ -22,6 +22,7 @@ public sealed interface Query<R> extends ShardRequest<R>
         CheckClaim,
         ReadEntryFormat,
         ReadConfirmedTime,
+        ReadExpiry,
         ReadPendingCredits,
         ListAllowances,
         FindRegistration,

@@ -1,6 +1,5 @@
 package org.offpay.ledger;
 
-import java.util.List;
 import java.util.Objects;
 import org.offpay.ledger.api.Cbor;
 import org.offpay.ledger.api.Done;
@@ -9,10 +8,10 @@ import org.offpay.ledger.api.command.SetSilentGateways;
 import org.offpay.ledger.store.RowStore;
 
 /**
- * Keeps the expiry time behind the packets that gateways have not yet had decided, up to a cap. The
- * cap counts only time with a leader, so no outage of the shard uses it up.
+ * Replays the commands with which leaders of entry formats 3 to 5 kept the expiry time behind the
+ * gateways' undecided packets. {@link Expiry} replaces them from format 6.
  */
-final class ExpiryHold {
+final class LegacyExpiryHold {
   /** A leader advances expiry every second, so most of a longer gap was an outage. */
   private static final long MAX_COUNTED_GAP_MILLIS = 2_000;
 
@@ -21,24 +20,15 @@ final class ExpiryHold {
 
   private final RowStore rows;
   private final ShardClock clock;
-  private volatile List<Integer> silentGatewayIds;
 
-  ExpiryHold(RowStore rows, ShardClock clock) {
+  LegacyExpiryHold(RowStore rows, ShardClock clock) {
     this.rows = rows;
     this.clock = clock;
-    SetSilentGateways stored =
-        Rows.read(rows, Table.SILENT_GATEWAYS.createKey(), SetSilentGateways.class);
-    silentGatewayIds = stored == null ? List.of() : stored.gatewayIds();
-  }
-
-  /** Thread-safe. */
-  List<Integer> getSilentGatewayIds() {
-    return silentGatewayIds;
   }
 
   Done setSilentGateways(SetSilentGateways command) {
     rows.put(Table.SILENT_GATEWAYS.createKey(), Cbor.encode(command));
-    silentGatewayIds = command.gatewayIds();
+
     return new Done();
   }
 

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.offpay.cluster.config.Address;
@@ -14,21 +14,25 @@ import org.offpay.cluster.config.Topology;
 import org.offpay.gateway.simulation.VirtualScheduler;
 import org.offpay.ledgerclient.shard.ShardClient;
 import org.offpay.transport.NodeCaller;
+import org.offpay.transport.RpcException;
 import org.offpay.transport.Service;
 
-class BacklogReporterTest {
+class ShardProberTest {
   private final VirtualScheduler scheduler = new VirtualScheduler();
-  private int reportCount;
-  private long backlogAgeNanos;
+  private int probeCount;
+  private boolean isNodeDown;
 
   private final class CountingNode implements NodeCaller {
     @Override
     public CompletableFuture<byte[]> call(
         int nodeId, Service service, ByteBuf request, long timeoutMillis) {
       request.release();
-      reportCount++;
-      return CompletableFuture.completedFuture(
-          ShardFrames.encodeReportResult(scheduler.getWallClockTime().toEpochMilli()));
+      probeCount++;
+      if (isNodeDown) {
+        return CompletableFuture.failedFuture(
+            new RpcException(RpcException.Reason.UNREACHABLE, "the node is down"));
+      }
+      return CompletableFuture.completedFuture(ShardFrames.encodeProbeResult());
     }
 
     @Override
@@ -39,9 +43,30 @@ class BacklogReporterTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"12, 0, 60", "30, 0, 20", "120, 0, 6", "500, 0, 6", "120, 5, 60"})
-  void sendReports_oneMinute_areRareOnlyInALargeClusterWithoutBacklog(
-      int gatewayCount, int backlogAgeSeconds, int expectedCount) {
+  @CsvSource({"12, 60", "30, 20", "120, 6", "500, 6"})
+  void sendProbes_oneMinute_areRarerInALargeCluster(int gatewayCount, int expectedCount) {
+    startProber(gatewayCount);
+    scheduler.runForSeconds(5);
+    probeCount = 0;
+
+    scheduler.runForSeconds(60);
+
+    assertThat(probeCount).isEqualTo(expectedCount);
+  }
+
+  @Test
+  void countUnreachableShards_nodeFailsAndReturns_followsIt() {
+    ShardProber prober = startProber(1);
+    assertThat(prober.countUnreachableShards()).isEqualTo(1);
+    for (boolean isDown : List.of(false, true, false)) {
+      isNodeDown = isDown;
+      scheduler.runForSeconds(5);
+
+      assertThat(prober.countUnreachableShards()).isEqualTo(isDown ? 1 : 0);
+    }
+  }
+
+  private ShardProber startProber(int gatewayCount) {
     Address address = new Address("host", 1);
     Topology topology =
         new Topology(
@@ -52,17 +77,6 @@ class BacklogReporterTest {
                 .toList(),
             List.of(new Topology.Shard(0, List.of(0), 0, Topology.ShardState.ACTIVE)),
             List.of());
-    new BacklogReporter(
-        0,
-        new ShardClient(new CountingNode(), scheduler, topology),
-        new ShardTimes(),
-        shard -> scheduler.getNowNanos() - backlogAgeNanos);
-    scheduler.runForSeconds(5);
-    reportCount = 0;
-    backlogAgeNanos = TimeUnit.SECONDS.toNanos(backlogAgeSeconds);
-
-    scheduler.runForSeconds(60);
-
-    assertThat(reportCount).isEqualTo(expectedCount);
+    return new ShardProber(new ShardClient(new CountingNode(), scheduler, topology));
   }
 }
