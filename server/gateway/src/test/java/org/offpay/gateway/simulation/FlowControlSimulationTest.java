@@ -110,16 +110,12 @@ class FlowControlSimulationTest {
     assertThat(delivered.stream().filter(payment -> !region.isDecided(payment)).count()).isZero();
     region.runLoad(0, 70);
     assertThat(shard.decidedAtMillisById.size()).isEqualTo(region.phones.payments.size());
-    assertThat(region.gateways)
-        .allMatch(
-            gateway ->
-                region.getExpiryLimitMillis(0, gateway.id)
-                    > region.scheduler.getNowMillis() - 1_500);
+    assertThat(region.gateways).allMatch(gateway -> gateway.isIdle() && gateway.reachesAllShards());
   }
 
   @ParameterizedTest
   @CsvSource({"0,0,0", "1,150000,250000"})
-  void stalledDisk_saturatedLeaderAnswersReports_spoolsBacklogOnlyOfDisconnectedPhones(
+  void stalledDisk_saturatedLeaderAnswersProbes_spoolsBacklogOnlyOfDisconnectedPhones(
       double disconnectFraction, long minSpooledCount, long maxSpooledCount) {
     shard.paymentsPerSecond = 5_000;
     region.addGateways(4, FAST_GATEWAY_RATE);

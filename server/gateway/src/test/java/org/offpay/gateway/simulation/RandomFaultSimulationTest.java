@@ -15,8 +15,8 @@ import org.offpay.gateway.simulation.SimulatedPhones.Promise;
 
 /**
  * The promises of several gateways and shards under random faults. {@link SimulatedPhones} checks
- * each answer, and {@link SimulatedRegion} the expiry hold. Set {@code -Dsimulation.seeds} and
- * {@code -Dsimulation.firstSeed} for a long or a single run.
+ * each answer. Set {@code -Dsimulation.seeds} and {@code -Dsimulation.firstSeed} for a long or a
+ * single run.
  */
 class RandomFaultSimulationTest {
   private static final long SEED_COUNT = Long.getLong("simulation.seeds", 200);
@@ -97,19 +97,14 @@ class RandomFaultSimulationTest {
       return region.phones.payments.stream().map(payment -> payment.firstReceiptMillis).toList();
     }
 
-    /** No phone waits, no gateway holds anything, and expiry advances again. */
+    /** No phone waits, no gateway holds anything, and each reaches all shards again. */
     private boolean isDrained() {
-      long recentMillis = region.scheduler.getNowMillis() - 2_000;
-      for (SimulatedGateway gateway : region.gateways) {
-        for (int shard = 0; shard < region.shards.size(); shard++) {
-          if (region.getExpiryLimitMillis(shard, gateway.id) < recentMillis) {
-            return false;
-          }
-        }
-      }
+
       return region.phones.activeRequestCount == 0
           && region.shards.stream().allMatch(shard -> shard.copies.isEmpty())
-          && region.gateways.stream().allMatch(gateway -> gateway.isRunning && gateway.isIdle());
+          && region.gateways.stream()
+              .allMatch(
+                  gateway -> gateway.isRunning && gateway.isIdle() && gateway.reachesAllShards());
     }
 
     private void runSecond(int uploadsPerSecond) {

@@ -27,7 +27,6 @@ import org.offpay.gateway.packets.ShardFrames;
 import org.offpay.gateway.spool.BacklogCopier;
 import org.offpay.gateway.spool.CopyReplayer;
 import org.offpay.gateway.spool.NodeCopies;
-import org.offpay.gateway.spool.Partition;
 import org.offpay.gateway.spool.RemoteCopies;
 import org.offpay.gateway.spool.Spool;
 import org.offpay.gateway.spool.SpoolReader;
@@ -109,25 +108,15 @@ final class SimulatedGateway implements Cluster, NodeCaller, Scheduler {
     }
     spoolReader = new SpoolReader(spoolDirectory);
     SimulatedCpu cpu = new SimulatedCpu(this, packetsPerSecond);
-    CopyReplayer replayer =
-        new CopyReplayer(id, client, spool, () -> CompletableFuture.completedFuture(null));
-    NodeCopies nodeCopies = new NodeCopies(id, client, replayer::holdsExpiry, new Random(id));
+    CopyReplayer replayer = new CopyReplayer(id, client, spool);
+    NodeCopies nodeCopies = new NodeCopies(id, client, new Random(id));
     BacklogCopier.startCopying(client, spool, nodeCopies);
     RemoteCopies copies =
-        new RemoteCopies() {
-          @Override
-          public CompletableFuture<Boolean> storePackets(
-              Partition partition, List<byte[]> packets, long minReceivedAtMillis) {
-            packets.forEach(packet -> timelyIds.add(SimulatedCpu.getId(packet)));
-            return nodeCopies.storePackets(partition, packets, minReceivedAtMillis);
-          }
-
-          @Override
-          public boolean holdsExpiry(int shard) {
-            return nodeCopies.holdsExpiry(shard);
-          }
+        (partition, packets) -> {
+          packets.forEach(packet -> timelyIds.add(SimulatedCpu.getId(packet)));
+          return nodeCopies.storePackets(partition, packets);
         };
-    pipeline = new PacketPipeline(id, this, cpu, cpu, spool, copies, budget, 1 << 14, registry);
+    pipeline = new PacketPipeline(this, cpu, cpu, spool, copies, budget, 1 << 14, registry);
     // A poll holds a lease, so none is in progress when a test looks for one, on a whole second.
     scheduler.scheduleAfterMillis(
         Math.floorMod(250 - scheduler.getNowMillis(), 500),
@@ -145,6 +134,10 @@ final class SimulatedGateway implements Cluster, NodeCaller, Scheduler {
     return timelyIds.contains(paymentId)
         && (writtenIds.contains(paymentId)
             || shards.get(shard).decidedAtMillisById.containsKey(paymentId));
+  }
+
+  boolean reachesAllShards() {
+    return registry.get("offpay.gateway.unreachable.shards").gauge().value() == 0;
   }
 
   boolean acceptsConnections() {

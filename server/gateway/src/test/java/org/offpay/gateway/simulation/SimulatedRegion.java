@@ -1,7 +1,5 @@
 package org.offpay.gateway.simulation;
 
-import static org.assertj.core.api.Assertions.fail;
-
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -14,7 +12,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.offpay.cluster.config.Address;
 import org.offpay.cluster.config.Topology;
-import org.offpay.gateway.simulation.SimulatedPhones.Promise;
 
 /** Real gateways between simulated phones and simulated shards, in virtual time. */
 final class SimulatedRegion {
@@ -46,7 +43,7 @@ final class SimulatedRegion {
     gateways.set(id, startGateway(id, previous.packetsPerSecond, createTopology(gateways.size())));
   }
 
-  /** Offers new payments, checks the reports each second, and returns the receipts a second. */
+  /** Offers new payments, and returns the receipts a second. */
   double runLoad(int uploadsPerSecond, int seconds) {
     phones.uploadsPerSecond = uploadsPerSecond;
     phones.latenciesMillis.clear();
@@ -54,7 +51,8 @@ final class SimulatedRegion {
     Arrays.fill(phones.receiptCountsByGatewayId, 0);
     for (int second = 0; second < seconds; second++) {
       scheduler.runForSeconds(1);
-      checkExpiryHold();
+      phones.openPromises.removeIf(promise -> isDecided(promise.payment()));
+      phones.acceptedPromises.removeIf(promise -> isDecided(promise.payment()));
     }
     return (double) Arrays.stream(phones.receiptCountsByGatewayId).sum() / seconds;
   }
@@ -78,30 +76,6 @@ final class SimulatedRegion {
         .skip(phones.latenciesMillis.size() * 99L / 100)
         .findFirst()
         .orElseThrow();
-  }
-
-  /** Returns the virtual time up to which {@code gatewayId} lets the expiry of a shard advance. */
-  long getExpiryLimitMillis(int shard, int gatewayId) {
-    return shards.get(shard).reportedMillisByGatewayId.getOrDefault(gatewayId, 0L)
-        - SimulatedShard.EPOCH_MILLIS;
-  }
-
-  private void checkExpiryHold() {
-    for (int shard = 0; shard < shards.size(); shard++) {
-      for (SimulatedGateway gateway : gateways) {
-        if (getExpiryLimitMillis(shard, gateway.id) > scheduler.getNowMillis()) {
-          fail("the report of gateway %d to shard %d lies in the future", gateway.id, shard);
-        }
-      }
-    }
-    phones.openPromises.removeIf(promise -> isDecided(promise.payment()));
-    phones.acceptedPromises.removeIf(promise -> isDecided(promise.payment()));
-    for (Promise promise : phones.listPromises()) {
-      if (getExpiryLimitMillis(promise.payment().shard, promise.gatewayId())
-          > promise.deliveredMillis()) {
-        fail("expiry has passed the stored packet %s", promise);
-      }
-    }
   }
 
   private SimulatedGateway startGateway(int id, int packetsPerSecond, Topology topology) {

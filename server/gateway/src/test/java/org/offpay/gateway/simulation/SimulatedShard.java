@@ -13,8 +13,6 @@ import java.util.stream.IntStream;
 import org.offpay.gateway.packets.ShardFrames;
 import org.offpay.ledger.api.Cbor;
 import org.offpay.ledger.api.Decision;
-import org.offpay.ledger.api.ReportBacklog;
-import org.offpay.ledger.api.ShardCodec;
 import org.offpay.ledgerclient.PacketCopyCall;
 import org.offpay.ledgerclient.shard.ReplicaRole;
 import org.offpay.ledgerclient.shard.ReplicaStatus;
@@ -25,11 +23,9 @@ import org.offpay.transport.Service;
 
 /**
  * One shard: an inbound link that all gateways share, and group commit. Like a real leader, it
- * answers reports and calls of only copies without a commit.
+ * answers probes and calls of only copies without a commit.
  */
 final class SimulatedShard {
-  /** The shard's time at the start of virtual time. It differs from the gateways' wall clocks. */
-  static final long EPOCH_MILLIS = 1_000_000;
 
   /** In new payments. Only the leader handles a copy, and it writes nothing. */
   private static final double COPY_COST = 0.25;
@@ -45,7 +41,7 @@ final class SimulatedShard {
   final SimulatedCopyStore copies = new SimulatedCopyStore();
 
   final Map<Long, Long> decidedAtMillisById = new HashMap<>();
-  final Map<Integer, Long> reportedMillisByGatewayId = new HashMap<>();
+
   long maxLinkDelayMillis;
 
   private final VirtualScheduler scheduler;
@@ -94,9 +90,7 @@ final class SimulatedShard {
 
   private void handleCall(Service service, byte[] body, CompletableFuture<byte[]> response) {
     if (service == Service.SHARD) {
-      ReportBacklog report = (ReportBacklog) ShardCodec.decodeRequest(body);
-      reportedMillisByGatewayId.put(report.gatewayId(), report.oldestReceivedAtMillis());
-      response.complete(ShardFrames.encodeReportResult(EPOCH_MILLIS + scheduler.getNowMillis()));
+      response.complete(ShardFrames.encodeProbeResult());
       return;
     }
     Runnable decision =
