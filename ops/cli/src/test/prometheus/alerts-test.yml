@@ -14,7 +14,7 @@ tests:
       - { series: 'offpay_shard_zone_risk{shard="2"}', values: 0+0x10 }
       - { series: 'offpay_shard_avoided{shard="2",cause="disk"}', values: 0+0x10 }
       - { series: 'offpay_gateway_spool_age_seconds', values: 5+0x10 }
-      - { series: 'offpay_shard_expiry_hold_seconds{shard="2"}', values: 1+0x10 }
+      - { series: 'offpay_shard_expiry_lag_seconds{shard="2"}', values: 600+0x10 }
       - { series: 'offpay_gateway_spool_errors_total', values: 3+0x10 }
       - { series: 'offpay_gateway_upload_duration_seconds_bucket{le="0.25"}', values: 0+100x10 }
       - { series: 'offpay_gateway_upload_duration_seconds_bucket{le="0.5"}', values: 0+100x10 }
@@ -48,8 +48,7 @@ tests:
       - { series: 'offpay_shard_avoided{shard="2",instance="a",cause="disk"}', values: 1+0x10 }
       - { series: 'offpay_gateway_spool_age_seconds', values: 0+60x10 }
       - { series: 'offpay_gateway_spool_errors_total', values: 3+1x10 }
-      - { series: 'offpay_shard_expiry_hold_seconds{shard="2"}', values: 0+60x10 }
-      - { series: 'offpay_shard_limiting_gateway_id{shard="2"}', values: 0+0x10 }
+      - { series: 'offpay_shard_expiry_lag_seconds{shard="2"}', values: 3300+60x10 }
       - { series: 'offpay_gateway_upload_duration_seconds_bucket{le="0.25"}', values: 0+90x10 }
       - { series: 'offpay_gateway_upload_duration_seconds_bucket{le="0.5"}', values: 0+100x10 }
       - { series: 'offpay_gateway_upload_duration_seconds_bucket{le="+Inf"}', values: 0+100x10 }
@@ -67,10 +66,6 @@ tests:
       - { series: 'offpay_gateway_batch_verifier_state{instance="a",state="failed"}', values: 1+0x10 }
       - { series: 'offpay_gateway_batch_verifier_state{instance="b",state="failed"}', values: 0+0x10 }
       - { series: 'offpay_gateway_batch_verifier_state{instance="b",state="active"}', values: 1+0x10 }
-      - { series: 'offpay_gateway_awaited_node_id{instance="a"}', values: 0+0x10 }
-      - { series: 'offpay_gateway_awaited_node_id{instance="b"}', values: 0+0x10 }
-      - { series: 'offpay_gateway_awaits_node{instance="a"}', values: 1+0x10 }
-      - { series: 'offpay_gateway_awaits_node{instance="b"}', values: 0+0x10 }
       - { series: 'offpay_shard_clock_gap_seconds{shard="0"}', values: 900+0x10 }
       - { series: 'offpay_shard_clock_gap_seconds{shard="1"}', values: -900+0x10 }
       - { series: 'offpay_shard_clock_gap_seconds{shard="2"}', values: 500+0x10 }
@@ -87,9 +82,7 @@ tests:
           - { labels: '{alertname="OffpayNodeAvoided"}', value: 1 }
           - { labels: '{alertname="OffpaySpoolAgeHigh"}', value: 1 }
           - { labels: '{alertname="OffpaySpoolErrors"}', value: 1 }
-          - { labels: '{alertname="OffpayExpiryHeld"}', value: 1 }
-          - { labels: '{alertname="OffpayGatewayHoldsExpiry"}', value: 1 }
-          - { labels: '{alertname="OffpayNodeHoldsExpiry"}', value: 1 }
+          - { labels: '{alertname="OffpayExpiryLagHigh"}', value: 1 }
           - { labels: '{alertname="OffpayTimeUnconfirmed"}', value: 1 }
           - { labels: '{alertname="OffpayClockGap"}', value: 2 }
           - { labels: '{alertname="OffpayOutboxAgeHigh"}', value: 1 }
@@ -128,3 +121,27 @@ tests:
       - expr: count(ALERTS{alertname="OffpaySpoolErrors",alertstate="firing"})
         eval_time: 2m
         exp_samples: [{ labels: '{}', value: 1 }]
+
+  - name: Gateways a, b and c cannot settle for an hour, until the operator stops expiry
+    interval: 1m
+    input_series:
+      - { series: 'up{job="offpay",instance="a"}', values: 1 0+0x80 }
+      - { series: 'offpay_gateway_unreachable_shards{instance="a"}', values: 0 stale }
+      - { series: 'offpay_gateway_unreachable_shards{instance="b"}', values: 1+0x80 }
+      - { series: 'offpay_gateway_unreachable_shards{instance="c"}', values: 0+0x80 }
+      - { series: 'offpay_gateway_spool_age_seconds{instance="c"}', values: 0+60x80 }
+      - { series: 'offpay_gateway_unreachable_shards{instance="healthy"}', values: 0+0x80 }
+      - { series: 'up{job="offpay",instance="healthy"}', values: 1+0x80 }
+      - { series: 'up{job="offpay",instance="node"}', values: 0+0x80 }
+      - { series: 'offpay_shard_expiry_stopped{shard="0"}', values: 0+0x65 1+0x15 }
+      - { series: 'offpay_shard_expiry_stopped{shard="1"}', values: 0+0x70 1+0x10 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="OffpayPacketsMayExpire",alertstate="firing"})
+        eval_time: 55m
+        exp_samples: []
+      - expr: count(ALERTS{alertname="OffpayPacketsMayExpire",alertstate="firing"})
+        eval_time: 68m
+        exp_samples: [{ labels: "{}", value: 3 }]
+      - expr: count(ALERTS{alertname="OffpayPacketsMayExpire",alertstate="firing"})
+        eval_time: 75m
+        exp_samples: []

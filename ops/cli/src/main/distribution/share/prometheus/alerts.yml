@@ -54,31 +54,31 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot write or read its spool."
 
-      - alert: OffpayExpiryHeld
-        expr: offpay_shard_expiry_hold_seconds > 300
-        labels: { severity: warning }
+      - alert: OffpayPacketsMayExpire
+        # A gateway that is down, cut off, or unable to settle its spool.
+        expr: >
+          max by (instance) (
+            (last_over_time(offpay_gateway_unreachable_shards[30d]) and on (instance) up{job="offpay"} == 0)
+            or offpay_gateway_unreachable_shards > 0
+            or offpay_gateway_spool_age_seconds > 30
+          ) unless on () min(offpay_shard_expiry_stopped) == 1
+        for: 1h
+        labels: { severity: critical }
         annotations:
-          summary: "A gateway has kept shard {{ $labels.shard }} from releasing escrow for {{ $value | humanizeDuration }}."
+          summary: "Packets on {{ $labels.instance }} expire if it does not settle them within the expiry margin. Repair it, or run 'offpay expiry stop'."
 
-      - alert: OffpayGatewayHoldsExpiry
-        expr: offpay_shard_limiting_gateway_id and offpay_shard_expiry_hold_seconds > 300
+      - alert: OffpayExpiryLagHigh
+        expr: max by (shard) (offpay_shard_expiry_lag_seconds and offpay_shard_leader == 1) > 3600
         labels: { severity: warning }
         annotations:
-          summary: "Shard {{ $labels.shard }} releases no escrow because of gateway-{{ $value }}. Start or reconnect it, or run 'offpay topology remove' for it."
-
-      - alert: OffpayNodeHoldsExpiry
-        expr: offpay_gateway_awaited_node_id and offpay_gateway_awaits_node == 1
-        for: 4m
-        labels: { severity: warning }
-        annotations:
-          summary: "{{ $labels.instance }} holds expiry for packet copies on node-{{ $value }}. Start that node, or run 'offpay topology remove' for it."
+          summary: "Shard {{ $labels.shard }} returns escrow {{ $value | humanizeDuration }} late. See 'offpay expiry show'."
 
       - alert: OffpayTimeUnconfirmed
         expr: offpay_shard_clock_gap_seconds > 60 <= 600
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "The clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} ahead of the confirmed time of shard {{ $labels.shard }}. Correct it, or run 'offpay confirm-time'."
+          summary: "The clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} ahead of the confirmed time of shard {{ $labels.shard }}. Correct it, or run 'offpay expiry advance'."
 
       - alert: OffpayClockGap
         expr: abs(offpay_shard_clock_gap_seconds) > 600

@@ -5,7 +5,7 @@ import org.offpay.cli.bank.BankCommand;
 import org.offpay.cli.bench.BenchCommand;
 import org.offpay.cli.cluster.BackupCommand;
 import org.offpay.cli.cluster.ClusterCommand;
-import org.offpay.cli.cluster.ConfirmTimeCommand;
+import org.offpay.cli.cluster.ExpiryCommand;
 import org.offpay.cli.cluster.InitCommand;
 import org.offpay.cli.cluster.MonitoringCommand;
 import org.offpay.cli.cluster.OverrideRecoveryCommand;
@@ -40,7 +40,7 @@ import picocli.CommandLine.HelpCommand;
       MonitoringCommand.class,
       BackupCommand.class,
       OverrideRecoveryCommand.class,
-      ConfirmTimeCommand.class,
+      ExpiryCommand.class,
       BankCommand.class,
       AuditCommand.class,
       BenchCommand.class,

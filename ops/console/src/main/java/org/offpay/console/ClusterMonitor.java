@@ -15,9 +15,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.offpay.admin.ClusterAdmin;
 import org.offpay.admin.ClusterStatus;
+import org.offpay.admin.ExpiryOperations;
 import org.offpay.api.Currency;
 import org.offpay.api.policy.StoredPolicy;
 import org.offpay.api.snapshot.AuditResult;
@@ -160,7 +162,10 @@ final class ClusterMonitor implements AutoCloseable {
         new Overview(
             timeMillis,
             clusterId,
-            status.listProblemsAndRisks(),
+            Stream.concat(
+                    status.listProblemsAndRisks().stream(),
+                    new ExpiryOperations(admin).listNotices(status).stream())
+                .toList(),
             status,
             List.copyOf(samples),
             counters.sumVerdicts(),

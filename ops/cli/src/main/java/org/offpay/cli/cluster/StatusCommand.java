@@ -1,4 +1,6 @@
 package org.offpay.cli.cluster;
+import org.offpay.admin.ExpiryOperations;
+import java.util.stream.Collectors;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.time.Duration;
@@ -19,7 +21,7 @@ import picocli.CommandLine.Option;
     name = "status",
     description = "Show the servers, shards and leaders. Exits with 1 unless all are healthy.")
 public final class StatusCommand implements Callable<Integer> {
-  record Report(boolean healthy, List<String> problems, @JsonUnwrapped ClusterStatus status) {}
+  record Report(boolean healthy, List<String> problems, List<String> notices, @JsonUnwrapped ClusterStatus status) {}
 
   @Mixin private ClusterOption cluster;
 
@@ -46,9 +48,10 @@ public final class StatusCommand implements Callable<Integer> {
               admin::readStatus,
               polled -> polled.listProblems().isEmpty());
       List<String> problems = ignoresZones ? status.listProblems() : status.listProblemsAndRisks();
-      output.printResult(
-          new Report(problems.isEmpty(), problems, status),
-          StatusFormatter.formatStatus(status, problems));
+      List<String> notices = new ExpiryOperations(admin).listNotices(status);
+output.printResult(
+          new Report(problems.isEmpty(), problems, notices, status),
+          StatusFormatter.formatStatus(status, problems) + notices.stream().map(notice -> "\nNote: " + notice).collect(Collectors.joining()));
       return problems.isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
     }
   }
