@@ -32,7 +32,7 @@ public final class GenerationsBenchmark {
   /** Lets the nodes delete what has retired. */
   private static final Duration RETIREMENT_DELAY = RETENTION.plusSeconds(10);
 
-  private static final int MAX_SECONDS_TO_EXPIRY = 20;
+  private static final int MAX_SECONDS_TO_EXPIRY = 30;
 
   /** The nodes' footprint while every allowance is live, and after all have retired. */
   private record Generation(
@@ -97,14 +97,14 @@ public final class GenerationsBenchmark {
   private static void checkWorkload(Workload workload) {
     Map<PaymentKind, Double> invalid = workload.invalidFractions();
     if (workload.expiringAllowances().fraction() < 1
-        || workload.expiringAllowances().atSeconds()
+        || workload.expiringAllowances().atSeconds() + workload.expiryMarginSeconds()
             > workload.getDurationSeconds() + MAX_SECONDS_TO_EXPIRY
         || workload.allowanceIssuesPerSecond() > 0
         || invalid.getOrDefault(PaymentKind.OVERSPEND, 0.0) > 0
         || invalid.getOrDefault(PaymentKind.SERIAL_CONFLICT, 0.0) > 0) {
       throw new IllegalArgumentException(
           "in each generation every allowance must expire and no wallet may be blocked: set"
-              + " expiring_allowances.fraction to 1, its at_s to at most "
+              + " expiring_allowances.fraction to 1, its at_s plus expiry_margin_s to at most "
               + MAX_SECONDS_TO_EXPIRY
               + " s after the last phase, and allowance_issues_per_s, invalid_fractions.overspend"
               + " and invalid_fractions.serial_conflict to 0");

@@ -37,6 +37,7 @@ import org.offpay.protocol.Verdict;
 public class SimulatedRun {
   public static final long START_MICROS = 100_000_000;
   public static final long END_MICROS = START_MICROS + 200_000_000;
+  private static final long MARGIN_MICROS = 3_000_000;
   public static final Signature VALID_SIGNATURE = new Signature(new byte[Signature.LENGTH]);
 
   public final History history;
@@ -80,7 +81,8 @@ public class SimulatedRun {
   }
 
   public LedgerModel createModel(RunConditions.Downtime... downtimes) {
-    return new LedgerModel(history, new RunConditions(0, END_MICROS, List.of(downtimes)));
+    return new LedgerModel(
+        history, new RunConditions(0, MARGIN_MICROS, END_MICROS, List.of(downtimes)));
   }
 
   public List<String> findViolations(RunConditions.Downtime... downtimes) {
@@ -95,7 +97,7 @@ public class SimulatedRun {
     return violations;
   }
 
-  /** Returns how long after their upload deadline allowances still settle payments. */
+  /** Returns how long after their expiry margin allowances still settle payments. */
   protected long getExpiryDelayMicros() {
     return 0;
   }
@@ -196,7 +198,7 @@ public class SimulatedRun {
           .timedReads()
           .recordRead(nextRead, readWallet(plan.readWallets()[nextRead], readMicros));
     }
-    if (!isExpired && micros > expiryMicros + getExpiryDelayMicros()) {
+    if (!isExpired && micros > expiryMicros + MARGIN_MICROS + getExpiryDelayMicros()) {
       isExpired = true;
       for (int allowance = 0; allowance < unspentAmounts.length; allowance++) {
         if (plan.allowances().isExpiring(allowance)) {

@@ -1,6 +1,5 @@
 package org.offpay.bench.check;
 
-import static org.offpay.bench.check.RunConditions.DEADLINE_TOLERANCE_MICROS;
 import static org.offpay.bench.history.HistoryClock.NEVER;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -27,14 +26,13 @@ final class DelayCollector {
 
   /** Adds a payment that was undecided until {@code endMicros}. Thread-safe. */
   void addDelay(Check check, int payment, String defect, long endMicros) {
-    long lastDeliveryMicros = Math.min(endMicros, model.getUploadDeadlineMicros(payment));
-    findings.add(new Finding(check, payment, defect, lastDeliveryMicros, endMicros));
+    findings.add(new Finding(check, payment, defect, endMicros, endMicros));
   }
 
   /** Adds a payment that expired although a gateway had accepted it in time. Thread-safe. */
   void addExpiry(Check check, int payment, String defect) {
-    long lastDeliveryMicros = model.getUploadDeadlineMicros(payment) - DEADLINE_TOLERANCE_MICROS;
-    findings.add(new Finding(check, payment, defect, lastDeliveryMicros, NEVER));
+    findings.add(
+        new Finding(check, payment, defect, model.getUploadDeadlineMicros(payment), NEVER));
   }
 
   List<Delay> listDelays() {

@@ -1,7 +1,8 @@
 package org.offpay.bench.check;
 
 /**
- * Why a check accepted a payment that was decided after 30 s, or that settled although it was late.
+ * Why a check accepted a payment that was decided after 30 s, that settled after its expiry margin,
+ * or that expired although it was timely.
  */
 public enum Exemption {
   /** No gateway had accepted it yet. No order of work settles a load above the capacity in time. */
@@ -12,6 +13,11 @@ public enum Exemption {
   GATEWAY_DOWN,
   /** That gateway was killed before it could spool the packet, or lost its disk. */
   GATEWAY_LOSS,
-  /** It was first sent late, while a gateway had been paused since its upload deadline. */
-  GATEWAY_PAUSE
+  /**
+   * It was timely but expired, because every gateway that had it was down or cut off for the
+   * margin.
+   */
+  MARGIN_EXCEEDED,
+  /** It settled after its margin, by no more than the faults of its shard's nodes had lasted. */
+  EXPIRY_LAG
 }

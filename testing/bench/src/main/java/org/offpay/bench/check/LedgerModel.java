@@ -35,7 +35,7 @@ public final class LedgerModel {
           conditions.toHistoryMicros(
               history.allowances().getIssue(allowance).uploadDeadlineMillis());
     }
-    results = new PaymentResults(history, conditions, deadlineMicros);
+    results = new PaymentResults(history, conditions);
     for (int payment = 0; payment < payments.size(); payment++) {
       if (isDebited(payment)) {
         spentAmounts[payments.getAllowance(payment)] += payments.getAmount(payment);
@@ -80,7 +80,8 @@ public final class LedgerModel {
   boolean mustSettleUnanswered(int payment) {
     return results.isUnanswered(payment)
         && payments.getKind(payment) == PaymentKind.VALID
-        && isDeliveredBeforeDeadline(payment);
+        && isDeliveredBeforeDeadline(payment)
+        && !isCutOffForMargin(payment);
   }
 
   /** Returns the time in a payment's receipt, also one newer than this model, or NEVER. */
@@ -109,11 +110,33 @@ public final class LedgerModel {
     return deadlineMicros[payments.getAllowance(payment)];
   }
 
+  /** Returns when a shard without a lag starts to reject {@code payment}. */
+  long getExpiryMicros(int payment) {
+    return getUploadDeadlineMicros(payment) + conditions.expiryMarginMicros();
+  }
+
+  /** A payment that got {@code pending} is on a node too, so no gateway's fault cuts it off. */
+  boolean isCutOffForMargin(int payment) {
+    long submissionMicros = results.getSubmissionMicros(payment);
+    return results.getFirstPendingMicros(payment) > getUploadDeadlineMicros(payment)
+        && submissionMicros != NEVER
+        && submissionMicros > getExpiryMicros(payment)
+        && submissionMicros
+            > results.getFirstRetentionMicros(payment) + RunConditions.SPOOL_DELAY_MICROS;
+  }
+
   /** An attempt that a gateway may have lost is no delivery, unless it got {@code pending}. */
   boolean isDeliveredBeforeDeadline(int payment) {
-    return Math.min(
-            results.getFirstRetentionMicros(payment), results.getFirstPendingMicros(payment))
-        < getUploadDeadlineMicros(payment) - DEADLINE_TOLERANCE_MICROS;
+    return isBeforeDeadline(
+        payment,
+        Math.min(results.getFirstRetentionMicros(payment), results.getFirstPendingMicros(payment)));
+  }
+
+  /** Only a margin that is shorter than the tolerance moves the deadline. */
+  boolean isBeforeDeadline(int payment, long micros) {
+    return micros
+        < Math.min(
+            getUploadDeadlineMicros(payment), getExpiryMicros(payment) - DEADLINE_TOLERANCE_MICROS);
   }
 
   String describePayment(int payment) {
@@ -133,7 +156,8 @@ public final class LedgerModel {
     consumer.accept(
         new Movement(wallet, -ceiling, ceiling, issue.startMicros(), issue.endMicros()));
     long unspent = getUnspentAmount(allowance);
-    long releaseMicros = deadlineMicros[allowance] - DEADLINE_TOLERANCE_MICROS;
+    long releaseMicros =
+        deadlineMicros[allowance] + conditions.expiryMarginMicros() - DEADLINE_TOLERANCE_MICROS;
     consumer.accept(new Movement(wallet, unspent, -unspent, releaseMicros, NEVER));
   }
 

@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 import org.offpay.bench.history.History;
 import org.offpay.bench.history.UploadLog;
 import org.offpay.bench.plan.Plan;
-import org.offpay.bench.plan.UploadSchedule;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.Verdict;
 
@@ -18,7 +17,7 @@ import org.offpay.protocol.Verdict;
 public final class PaymentResults {
   private final History history;
   private final RunConditions conditions;
-  private final long[] allowanceDeadlineMicros;
+
   private final long[] firstSendMicros;
   private final long[] firstAcceptanceMicros;
   private final long[] firstRetentionMicros;
@@ -27,10 +26,10 @@ public final class PaymentResults {
   private final long[] firstVerdictMicros;
   private final byte[] outcomeCodes;
   private final Map<Integer, Long> firstPendingMicrosByPayment = new HashMap<>();
-  private final Map<Integer, Long> lateSettlementMicrosByPayment = new HashMap<>();
+  private final Map<Integer, Long> submissionMicrosByPayment = new HashMap<>();
 
-  PaymentResults(History history, RunConditions conditions, long[] allowanceDeadlineMicros) {
-    this.allowanceDeadlineMicros = allowanceDeadlineMicros;
+  PaymentResults(History history, RunConditions conditions) {
+
     this.history = history;
     this.conditions = conditions;
     outcomeCodes = new byte[history.plan().payments().size()];
@@ -43,7 +42,6 @@ public final class PaymentResults {
     firstVerdictMicros = firstSendMicros.clone();
     for (UploadLog log : history.uploadLogs()) {
       log.forEachUpload((request, upload) -> addUpload(log, request, upload));
-      log.listSends().forEach(send -> addSend(log.getSchedule(), send));
       log.getPendingMicrosByUpload()
           .forEach(
               (upload, micros) ->
@@ -114,26 +112,11 @@ public final class PaymentResults {
     return firstVerdictMicros[payment];
   }
 
-  /** Returns whether a payment went to a paused gateway that had resumed by its first verdict. */
-  boolean isSentToPausedGateway(int payment) {
-    Long micros = lateSettlementMicrosByPayment.get(payment);
-    return micros != null && micros <= firstVerdictMicros[payment];
-  }
-
-  private void addSend(UploadSchedule schedule, UploadLog.Send send) {
-    int endUpload = schedule.getEndUpload(send.request());
-    for (int upload = schedule.getFirstUpload(send.request()); upload < endUpload; upload++) {
-      int payment = schedule.getPayment(upload);
-      if (history.plan().isExpiringPayment(payment)) {
-        long deadlineMicros =
-            allowanceDeadlineMicros[history.plan().payments().getAllowance(payment)];
-        long micros =
-            conditions.findEarliestLateSettlement(send.gateway(), deadlineMicros, send.micros());
-        if (micros != NEVER) {
-          lateSettlementMicrosByPayment.merge(payment, micros, Math::min);
-        }
-      }
-    }
+  /**
+   * Returns when a gateway that has kept a payment of an expiring allowance could first submit it.
+   */
+  long getSubmissionMicros(int payment) {
+    return submissionMicrosByPayment.getOrDefault(payment, NEVER);
   }
 
   private void addUpload(UploadLog log, int request, int upload) {
@@ -149,8 +132,7 @@ public final class PaymentResults {
   }
 
   private void addAcceptance(int payment, int gateway, long acceptanceMicros) {
-    if (history.plan().payments().getKind(payment).isIntact()
-        && isBeforeDeadline(payment, acceptanceMicros)) {
+    if (history.plan().payments().getKind(payment).isIntact()) {
       long deadlineMicros =
           conditions.computeGatewayDeadline(
               acceptanceMicros, gateway, shard -> isShardInvolved(payment, shard));
@@ -158,13 +140,11 @@ public final class PaymentResults {
       keepMinimum(
           firstRetentionMicros, payment, deadlineMicros == NEVER ? NEVER : acceptanceMicros);
       keepMinimum(decisionDeadlineMicros, payment, deadlineMicros);
+      if (deadlineMicros != NEVER && history.plan().isExpiringPayment(payment)) {
+        submissionMicrosByPayment.merge(
+            payment, conditions.computeSubmissionMicros(acceptanceMicros, gateway), Math::min);
+      }
     }
-  }
-
-  /** A gateway withholds a later packet while expiry is held, and promises nothing for it. */
-  private boolean isBeforeDeadline(int payment, long micros) {
-    int allowance = history.plan().payments().getAllowance(payment);
-    return micros < allowanceDeadlineMicros[allowance];
   }
 
   private static void keepMinimum(long[] values, int index, long candidate) {

@@ -14,24 +14,28 @@ import org.offpay.bench.workload.Fault.Action;
  * The circumstances that decide which outcomes and delays the promises permit.
  *
  * @param bankClockOffsetMicros the shards' time minus the history's time
- * @param retentionMicros how long after an upload deadline the bank keeps decisions
+ * @param expiryMarginMicros how long after an upload deadline the bank enforces it
+ * @param retentionMicros how long after that the bank keeps decisions
  */
 public record RunConditions(
-    long bankClockOffsetMicros, long retentionMicros, List<Downtime> downtimes) {
+    long bankClockOffsetMicros,
+    long expiryMarginMicros,
+    long retentionMicros,
+    List<Downtime> downtimes) {
 
   /** A delivered payment must settle within this time. */
   public static final long SETTLEMENT_TIMEOUT_MICROS = 30 * MICROS_PER_SECOND;
 
-  /** Within this time of an upload deadline, a payment may either settle or expire. */
+  /** Within this time of the end of its expiry margin, a payment may either settle or expire. */
   static final long DEADLINE_TOLERANCE_MICROS = 2 * MICROS_PER_SECOND;
 
   /** A gateway has decided or spooled a packet this long after reading it. */
-  private static final long SPOOL_DELAY_MICROS = 3 * MICROS_PER_SECOND;
+  static final long SPOOL_DELAY_MICROS = 3 * MICROS_PER_SECOND;
 
-  /** A resumed gateway reads its sockets for 0.5 s. The rest is for its resumption. */
-  private static final long DRAIN_TIME_MICROS = MICROS_PER_SECOND;
+  /** A shard loses up to a second of expiry at each of the two leader changes around a fault. */
+  private static final long LEADER_CHANGE_LAG_MICROS = 2 * MICROS_PER_SECOND;
 
-  /** A period that does not count toward the timeout of the payments that it affects. */
+  /** A period that delays the payments that it affects, or their expiry. */
   public sealed interface Downtime {
     long startMicros();
 
@@ -40,6 +44,9 @@ public record RunConditions(
 
   /** A period in which {@code shard} has no majority, or in which no gateway runs. */
   public record Outage(int shard, long startMicros, long endMicros) implements Downtime {}
+
+  /** A fault of a node that hosts {@code shard}. It excuses only a lag of expiry. */
+  public record ReplicaFault(int shard, long startMicros, long endMicros) implements Downtime {}
 
   /** A fault that stops or cuts off a gateway, which is ready again at {@code endMicros}. */
   public record GatewayFault(
@@ -98,20 +105,30 @@ public record RunConditions(
   }
 
   /**
-   * A gateway that was paused at the deadline cannot tell when its unread packets arrived. Returns
-   * the earliest time at which {@code gateway} can settle a late packet for that reason, or NEVER.
+   * Returns the most that the faults before {@code micros} can have delayed the expiry of {@code
+   * shard}.
    */
-  long findEarliestLateSettlement(int gateway, long uploadDeadlineMicros, long sendMicros) {
+  long computeMaxExpiryLag(int shard, long micros) {
+    long lagMicros = 0;
+    long countedUntilMicros = Long.MIN_VALUE;
     for (Downtime downtime : downtimes) {
-      if (downtime instanceof GatewayFault fault
-          && fault.gateway() == gateway
-          && fault.action() == Action.PAUSE
-          && fault.startMicros() <= uploadDeadlineMicros + DEADLINE_TOLERANCE_MICROS
-          && sendMicros <= fault.undoMicros() + DRAIN_TIME_MICROS) {
-        return fault.undoMicros() - DRAIN_TIME_MICROS;
+      if (downtime instanceof ReplicaFault fault
+          && fault.shard() == shard
+          && fault.startMicros() < micros) {
+        long startMicros = Math.max(fault.startMicros(), countedUntilMicros);
+        countedUntilMicros = Math.max(startMicros, Math.min(fault.endMicros(), micros));
+        lagMicros += countedUntilMicros - startMicros + LEADER_CHANGE_LAG_MICROS;
       }
     }
-    return NEVER;
+    return lagMicros;
+  }
+
+  /** Returns when {@code gateway}, despite its own faults, has had the time to submit a packet. */
+  long computeSubmissionMicros(long acceptanceMicros, int gateway) {
+    return addUptime(
+        acceptanceMicros,
+        SPOOL_DELAY_MICROS,
+        downtime -> downtime instanceof GatewayFault fault && fault.gateway() == gateway);
   }
 
   private static boolean isOutage(Downtime downtime, IntPredicate isShardInvolved) {

@@ -9,6 +9,7 @@ import org.offpay.admin.ServerId;
 import org.offpay.bench.check.RunConditions.Downtime;
 import org.offpay.bench.check.RunConditions.GatewayFault;
 import org.offpay.bench.check.RunConditions.Outage;
+import org.offpay.bench.check.RunConditions.ReplicaFault;
 import org.offpay.bench.workload.Fault;
 import org.offpay.cluster.config.Topology;
 
@@ -32,11 +33,21 @@ public record ServerLayout(List<Integer> gatewayIds, List<List<Integer>> shardRe
         topology.shards().stream().map(Topology.Shard::replicas).toList());
   }
 
-  /** Returns the faults of public gateways, and the outages. A slowdown causes neither. */
+  /**
+   * Returns the faults of replicas and public gateways, and the outages. A slowdown counts only for
+   * a replica.
+   */
   public List<Downtime> listDowntimes(List<ServerFault> allFaults) {
     List<ServerFault> faults =
         allFaults.stream().filter(fault -> !fault.action().isSlowdown()).toList();
     List<Downtime> downtimes = new ArrayList<>();
+    for (ServerFault fault : allFaults) {
+      for (int shard = 0; shard < shardReplicas.size(); shard++) {
+        if (fault.server().isNode() && shardReplicas.get(shard).contains(fault.server().index())) {
+          downtimes.add(new ReplicaFault(shard, fault.startMicros(), fault.endMicros()));
+        }
+      }
+    }
     for (ServerFault fault : faults) {
       int gateway = fault.server().isNode() ? -1 : gatewayIds.indexOf(fault.server().index());
       if (gateway >= 0) {

@@ -54,7 +54,7 @@ final class VerdictCheck {
     }
     Verdict verdict = Verdict.decode(encodedVerdict);
     checkAuthenticity(payment, verdict);
-    if (!isOutcomePermitted(payment, verdict.outcome())) {
+    if (!isOutcomePermitted(payment, verdict)) {
       boolean isValid = payments.getKind(payment) == PaymentKind.VALID;
       Check check = isValid ? Check.SETTLEMENT : Check.REJECTION;
       if (verdict.outcome() == Outcome.EXPIRED && canExpireIfLost(payment)) {
@@ -143,9 +143,9 @@ final class VerdictCheck {
     }
   }
 
-  private boolean isOutcomePermitted(int payment, Outcome outcome) {
+  private boolean isOutcomePermitted(int payment, Verdict verdict) {
     PaymentKind kind = payments.getKind(payment);
-    return switch (outcome) {
+    return switch (verdict.outcome()) {
       case TAMPERED -> kind == PaymentKind.TAMPERED || kind == PaymentKind.GARBAGE;
       case FORGED -> kind == PaymentKind.FORGED;
       case OVERSPEND -> kind == PaymentKind.OVERSPEND;
@@ -153,29 +153,38 @@ final class VerdictCheck {
       case UNKNOWN_PAYEE -> false;
       case RETIRED -> canRetire(payment, results.getFirstVerdictMicros(payment));
       case EXPIRED -> kind == PaymentKind.EXPIRED || (kind.isIntact() && canExpire(payment));
-      case SETTLED -> kind != PaymentKind.EXPIRED && kind.isIntact() && canSettle(payment);
+      case SETTLED -> kind != PaymentKind.EXPIRED && kind.isIntact() && canSettle(payment, verdict);
     };
   }
 
-  private boolean canSettle(int payment) {
-    long sendMicros = results.getFirstSendMicros(payment);
-    long deadlineMicros = model.getUploadDeadlineMicros(payment);
-    if (sendMicros <= deadlineMicros + DEADLINE_TOLERANCE_MICROS) {
+  private boolean canSettle(int payment, Verdict receipt) {
+    long decisionMicros =
+        Math.max(
+            results.getFirstSendMicros(payment),
+            model.conditions.toHistoryMicros(receipt.decidedAtMillis()));
+    long excessMicros = decisionMicros - model.getExpiryMicros(payment) - DEADLINE_TOLERANCE_MICROS;
+    if (excessMicros <= 0) {
       return true;
     }
-    boolean isExempted = results.isSentToPausedGateway(payment);
+    int shard = model.history.getWalletId(model.history.plan().getPayer(payment)).shard();
+    boolean isExempted =
+        excessMicros <= model.conditions.computeMaxExpiryLag(shard, decisionMicros);
     if (isExempted) {
-      violations.countExemption(Exemption.GATEWAY_PAUSE);
+      violations.countExemption(Exemption.EXPIRY_LAG);
     }
     return isExempted;
   }
 
   private boolean canExpire(int payment) {
-    if (model.isDeliveredBeforeDeadline(payment)
-        || !isPastDeadline(payment, results.getFirstVerdictMicros(payment))) {
+    if (!isPastMargin(payment, results.getFirstVerdictMicros(payment))) {
       return false;
     }
-    if (!isPastDeadline(payment, results.getFirstAcceptanceMicros(payment))) {
+    if (model.isDeliveredBeforeDeadline(payment)) {
+      if (!model.isCutOffForMargin(payment)) {
+        return false;
+      }
+      violations.countExemption(Exemption.MARGIN_EXCEEDED);
+    } else if (model.isBeforeDeadline(payment, results.getFirstAcceptanceMicros(payment))) {
       violations.countExemption(Exemption.GATEWAY_LOSS);
     }
     return true;
@@ -184,17 +193,17 @@ final class VerdictCheck {
   /** Returns whether a payment could expire if every gateway that accepted it had lost it. */
   private boolean canExpireIfLost(int payment) {
     return payments.getKind(payment).isIntact()
-        && isPastDeadline(payment, results.getFirstPendingMicros(payment))
-        && isPastDeadline(payment, results.getFirstVerdictMicros(payment));
+        && !model.isBeforeDeadline(payment, results.getFirstPendingMicros(payment))
+        && isPastMargin(payment, results.getFirstVerdictMicros(payment));
   }
 
   private boolean canRetire(int payment, long verdictMicros) {
     return payments.getKind(payment).isIntact()
-        && isPastDeadline(payment, verdictMicros - model.conditions.retentionMicros());
+        && isPastMargin(payment, verdictMicros - model.conditions.retentionMicros());
   }
 
-  private boolean isPastDeadline(int payment, long micros) {
-    return micros >= model.getUploadDeadlineMicros(payment) - DEADLINE_TOLERANCE_MICROS;
+  private boolean isPastMargin(int payment, long micros) {
+    return micros >= model.getExpiryMicros(payment) - DEADLINE_TOLERANCE_MICROS;
   }
 
   private void report(Check check, int payment, String defect) {

@@ -115,7 +115,7 @@ public final class ResultMerger {
   private ViolationCollector checkDelays(List<FaultFigures> externalFaults) {
     RunConditions conditions =
         new RunConditions(
-            0, 0, ExternalFaults.listDowntimes(externalFaults, first.findings().layout()));
+            0, 0, 0, ExternalFaults.listDowntimes(externalFaults, first.findings().layout()));
     ViolationCollector violations = new ViolationCollector();
     for (PartialResult part : parts) {
       for (Delay delay : part.findings().delays()) {

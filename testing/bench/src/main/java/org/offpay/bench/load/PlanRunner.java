@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.offpay.api.policy.Policy;
 import org.offpay.bench.BackgroundTasks.Task;
 import org.offpay.bench.BenchmarkException;
 import org.offpay.bench.check.Check;
@@ -66,7 +67,7 @@ public final class PlanRunner {
     Optional<SharedInstant> fixedStart = prepareLoad(preparation);
     connection.replacePublicClient();
     MeasurementWindow window = new MeasurementWindow(fixture.getMeter());
-    long retentionMillis = PolicyOverride.fetchPolicy(connection).policy().retentionMillis();
+    Policy policy = PolicyOverride.fetchPolicy(connection).policy();
     SharedInstant start;
     LoadResult load;
     try (GatewayClient client =
@@ -79,8 +80,10 @@ public final class PlanRunner {
     ServerLayout layout = ServerLayout.of(connection.getTopology());
     load = addExternalFaults(load, layout, start);
     LedgerModel model =
-        new LedgerAudit(context, determineConditions(load, retentionMillis))
-            .auditLedger(computeExpiryMicros(start));
+        new LedgerAudit(context, determineConditions(load, policy))
+            .auditLedger(
+                computeExpiryMicros(start)
+                    + policy.getEffectiveExpiryMarginMillis() * MICROS_PER_MILLI);
     load.statistics().countNewPayments(countNewPayments(model));
     countSeals(load.statistics());
     Map<String, Object> details = new TreeMap<>(preparation.getIssueFigures());
@@ -161,10 +164,11 @@ public final class PlanRunner {
     return start.micros() + HistoryClock.toMicros(workload.expiringAllowances().atSeconds());
   }
 
-  private RunConditions determineConditions(LoadResult load, long retentionMillis) {
+  private RunConditions determineConditions(LoadResult load, Policy policy) {
     return new RunConditions(
         context.wallets().getBankClockOffsetMicros(),
-        retentionMillis * MICROS_PER_MILLI,
+        policy.getEffectiveExpiryMarginMillis() * MICROS_PER_MILLI,
+        policy.retentionMillis() * MICROS_PER_MILLI,
         load.downtimes());
   }
 

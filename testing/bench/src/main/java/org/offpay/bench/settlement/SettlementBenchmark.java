@@ -181,7 +181,8 @@ public final class SettlementBenchmark {
       throws InterruptedException {
     progress.reportStep("reading the final ledger: " + setupPlan.activeWalletCount());
     wallets.readAllBalances(history.finalReads());
-    RunConditions conditions = new RunConditions(wallets.getBankClockOffsetMicros(), 0, List.of());
+    RunConditions conditions =
+        new RunConditions(wallets.getBankClockOffsetMicros(), 0, 0, List.of());
     FinalLedgerCheck check =
         new HistoryChecker(new LedgerModel(history, conditions), wallet -> true)
             .compareFinalLedger();

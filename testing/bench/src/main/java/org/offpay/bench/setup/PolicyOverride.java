@@ -33,6 +33,9 @@ public final class PolicyOverride implements AutoCloseable {
         isSufficient(original.allowanceLimits(), workload)
             ? original
             : original.withAllowanceLimits(AllowanceLimits.UNRESTRICTED);
+    if (workload.expiringAllowances().fraction() > 0) {
+      widened = widened.withExpiryMarginMillis(Math.round(workload.expiryMarginSeconds() * 1_000));
+    }
     required = retention == null ? widened : widened.withRetentionMillis(retention.toMillis());
     replacePolicy(original, required);
   }
@@ -62,7 +65,12 @@ public final class PolicyOverride implements AutoCloseable {
     }
     VersionedPolicy current = fetchPolicy(connection);
     if (current.policy().equals(expected)) {
-      connection.callBank(BankCalls.updatePolicy(current.version(), replacement));
+      // An absent margin would leave the current one unchanged.
+      Policy update =
+          expected.expiryMarginMillis() == null
+              ? replacement
+              : replacement.withExpiryMarginMillis(replacement.getEffectiveExpiryMarginMillis());
+      connection.callBank(BankCalls.updatePolicy(current.version(), update));
       Polling.waitForValue(ADOPTION_TIMEOUT, () -> replacement, this::findStaleLimits);
     }
   }

@@ -155,7 +155,7 @@ public record Workload(
     checkFraction("datagram_fraction", datagramFraction);
     checkFraction("hot_payee_read_fraction", hotPayeeReadFraction);
     checkRange("junk_connections", junkConnections, 0, MAX_JUNK_CONNECTIONS);
-    checkRange("expiry_margin_s", expiryMarginSeconds, 0, MAX_DURATION_SECONDS);
+    checkRange("expiry_margin_s", expiryMarginSeconds, 1, MAX_DURATION_SECONDS);
     checkRange("site_round_trip_ms", siteRoundTripMillis, 0, MAX_SITE_ROUND_TRIP_MILLIS);
     checkInvalidFractions(invalidFractions);
 

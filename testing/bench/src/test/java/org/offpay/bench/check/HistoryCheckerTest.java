@@ -17,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.bench.SimulatedRun;
 import org.offpay.bench.check.RunConditions.GatewayFault;
 import org.offpay.bench.check.RunConditions.Outage;
+import org.offpay.bench.check.RunConditions.ReplicaFault;
 import org.offpay.bench.history.BalanceRead;
 import org.offpay.bench.history.SnapshotRead;
 import org.offpay.bench.history.UploadLog;
@@ -34,7 +35,7 @@ class HistoryCheckerTest {
   private static final Workload WORKLOAD =
       createWorkload(
           """
-          'copies': {'min': 2, 'max': 4}, 'expiring_allowances': {'fraction': 0.2, 'at_s': 5},
+          'copies': {'min': 2, 'max': 4}, 'expiring_allowances': {'fraction': 0.2, 'at_s': 2},
           'invalid_fractions': {'forged': 0.02, 'tampered': 0.02, 'expired': 0.02,
                                 'overspend': 0.02, 'serial_conflict': 0.02, 'garbage': 0.02}
           """);
@@ -97,7 +98,7 @@ class HistoryCheckerTest {
   @Test
   void checkHistory_lateReceiptsOfLateDecisions_areReportedAndCountedSeparately() {
     SimulatedRun run =
-        new SimulatedRun(WORKLOAD) {
+        new SimulatedRun(createWorkload("'copies': {'min': 2, 'max': 4}")) {
           @Override
           protected long getLatencyMicros() {
             return 31_000_000;
@@ -174,12 +175,21 @@ class HistoryCheckerTest {
 
   /** A payment that expires was also written to gateway 0 at second -10, which was then killed. */
   @ParameterizedTest
-  @CsvSource({"lost, gateway_loss", "kept,", "repeated,", "repeated in one datagram,", "pending,"})
+  @CsvSource({
+    "lost, gateway_loss",
+    "kept,",
+    "repeated,",
+    "repeated in one datagram,",
+    "pending,",
+    "cut off, margin_exceeded",
+    "cut off briefly,",
+    "cut off after pending,"
+  })
   void checkHistory_timelyAttemptOfExpiredPayment_failsCheck1UnlessEachWasLost(
       String scenario, @Nullable String exemption) {
     long sentMicros = START_MICROS - 10_000_000;
     SimulatedRun run =
-        new SimulatedRun(createWorkload("'expiring_allowances': {'fraction': 0.2, 'at_s': 5}")) {
+        new SimulatedRun(createWorkload("'expiring_allowances': {'fraction': 0.2, 'at_s': 2}")) {
           @Override
           public SimulatedRun simulate() {
             super.simulate();
@@ -198,7 +208,7 @@ class HistoryCheckerTest {
               log.recordAcceptance(0, 1, sentMicros + 1);
             } else if (scenario.equals("repeated in one datagram")) {
               log.recordUploadAcceptance(0, new UploadLog.Acceptance(1, sentMicros + 1));
-            } else if (scenario.equals("pending")) {
+            } else if (scenario.endsWith("pending")) {
               log.recordPending(0, sentMicros);
             }
             log.recordEnd(0, 1, END_MICROS, history.verdicts().findFirstVerdict(payment));
@@ -208,7 +218,14 @@ class HistoryCheckerTest {
 
     ViolationCollector violations =
         run.checkHistory(
-            new GatewayFault(0, Action.KILL, sentMicros, sentMicros + 1, sentMicros + 1));
+            scenario.startsWith("cut off")
+                ? new GatewayFault(
+                    0,
+                    Action.PARTITION,
+                    sentMicros,
+                    START_MICROS,
+                    scenario.equals("cut off briefly") ? START_MICROS : START_MICROS + 5_000_000)
+                : new GatewayFault(0, Action.KILL, sentMicros, sentMicros + 1, sentMicros + 1));
 
     if (exemption == null) {
       assertThat(violations.listMessages()).singleElement(STRING).endsWith("got EXPIRED");
@@ -218,7 +235,7 @@ class HistoryCheckerTest {
   }
 
   @Test
-  void checkHistory_settlement3SecondsAfterTheDeadline_failsCheck1DespiteAnOutage() {
+  void checkHistory_settlement3SecondsAfterTheMargin_failsCheck1DespiteAnOutage() {
     SimulatedRun run =
         new SimulatedRun(WORKLOAD) {
           @Override
@@ -231,37 +248,48 @@ class HistoryCheckerTest {
         .anyMatch(text -> text.startsWith("check 1: ") && text.endsWith("got SETTLED"));
   }
 
-  /** The upload deadline is at second 5, and payments settle until second 8. */
+  /** The margin ends at second 5, and payments settle until second 9.5. */
   @ParameterizedTest
   @CsvSource({
-    "0, PAUSE, 4000, 7500, true",
-    "1, PAUSE, 4000, 7500, false",
-    "0, KILL, 4000, 7500, false",
-    "0, PAUSE, 7100, 7500, false",
-    "0, PAUSE, 4000, 6500, false",
-    "0, PAUSE, 4000, 12000, false",
+    "0, 1000, 2000, true",
+    "0, 1000, 1100, false",
+    "1, 1000, 2000, false",
+    "0, 9000, 20000, false"
   })
-  void checkHistory_lateSettlement_passesOnlyIfAResumedGatewayCanHaveReadIt(
-      int gateway, Action action, long startMillis, long endMillis, boolean isExempted) {
+  void checkHistory_settlementAfterTheMargin_passesOnlyWithinTheLagOfEarlierFaults(
+      int shard, long startMillis, long endMillis, boolean isExempted) {
     SimulatedRun run =
         new SimulatedRun(WORKLOAD) {
           @Override
           protected long getExpiryDelayMicros() {
-            return 3_000_000;
+            return 4_500_000;
           }
         };
-    long endMicros = START_MICROS + endMillis * 1000;
 
     ViolationCollector violations =
         run.checkHistory(
-            new GatewayFault(
-                gateway, action, START_MICROS + startMillis * 1000, endMicros, endMicros));
+            new ReplicaFault(
+                shard, START_MICROS + startMillis * 1000, START_MICROS + endMillis * 1000));
 
     if (isExempted) {
-      assertExempted(violations, "gateway_pause");
+      assertExempted(violations, "expiry_lag");
     } else {
       assertThat(violations.listMessages()).anyMatch(text -> text.endsWith("got SETTLED"));
     }
+  }
+
+  @Test
+  void checkHistory_expiryAtTheDeadlineWithoutTheMargin_failsCheck1() {
+    SimulatedRun run =
+        new SimulatedRun(WORKLOAD) {
+          @Override
+          protected long getExpiryDelayMicros() {
+            return -3_000_000;
+          }
+        };
+
+    assertThat(run.findViolations())
+        .anyMatch(text -> text.startsWith("check 1: ") && text.endsWith("got EXPIRED"));
   }
 
   @Test
