@@ -31,7 +31,7 @@ class BenchmarkTest {
             "invalid_fractions": {"forged": 0.05, "tampered": 0.05, "expired": 0.05,
                                   "overspend": 0.05, "serial_conflict": 0.05, "garbage": 0.05},
             "history": {"settled_payments": 300, "replay_fraction": 0.1},
-            "expiring_allowances": {"fraction": 0.3, "at_s": 1},
+            "expiring_allowances": {"fraction": 0.3, "at_s": 1}, "expiry_margin_s": 1,
             "uplink": {"slow_fraction": 0.1, "slow_bytes_per_s": 20000, "hangup_fraction": 0.2,
                        "abandoned_fraction": 0.5, "datagram_loss_fraction": 0.1},
             "datagram_fraction": 0.8,

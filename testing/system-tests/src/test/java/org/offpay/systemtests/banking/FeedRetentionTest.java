@@ -31,7 +31,9 @@ class FeedRetentionTest {
     Path baseline = directory.resolve("baseline");
     cluster.runOffpay("bank export", outdatedExport).requireSuccess();
     cluster.runOffpay("bank feed commit core").requireSuccess();
-    cluster.runOffpay("bank policy --grace=0s,7d,30d --retention=0s").requireSuccess();
+    cluster
+        .runOffpay("bank policy --grace=0s,7d,30d --retention=0s --expiry-margin=1s")
+        .requireSuccess();
     SampleWallet wallet = cluster.test.createWallet(1);
     cluster.test.getBank().createPayer(wallet, 700, new AllowanceRequest(500, null, 1L, 0L, null));
     TestCluster.waitUntilAsserted(

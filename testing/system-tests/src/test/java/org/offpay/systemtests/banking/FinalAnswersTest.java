@@ -107,7 +107,11 @@ class FinalAnswersTest {
   @Test
   void refund_repeatedAcrossSettlementAndRetirement_keepsItsAnswer() throws Exception {
     cluster.changePolicy(
-        policy -> policy.withAllowanceLimits(AllowanceLimits.UNRESTRICTED).withRetentionMillis(0));
+        policy ->
+            policy
+                .withAllowanceLimits(AllowanceLimits.UNRESTRICTED)
+                .withRetentionMillis(0)
+                .withExpiryMarginMillis(1_000L));
 
     // Both kinds of refund wait for their allowances' retirement together.
     Threads.callConcurrently(
@@ -121,7 +125,11 @@ class FinalAnswersTest {
   @Test
   void refund_retiredPaymentThatTheArchiveRetains_isRefused() throws IOException {
     cluster.changePolicy(
-        policy -> policy.withAllowanceLimits(AllowanceLimits.UNRESTRICTED).withRetentionMillis(0));
+        policy ->
+            policy
+                .withAllowanceLimits(AllowanceLimits.UNRESTRICTED)
+                .withRetentionMillis(0)
+                .withExpiryMarginMillis(1_000L));
     SampleWallet payee = cluster.test.createWallet(1);
     // Its allowance keeps the later records of shard 2.
     cluster.test.createPayer(2);

@@ -69,6 +69,7 @@ final class FixtureLedger {
         Policy.DEFAULT
             .withAllowanceLimits(limits)
             .withRetentionMillis(millis)
+            .withExpiryMarginMillis(1_000L)
             .withGuarantee(new Guarantee(guarantee, 1_000, 1_000));
     bank.getBankApi().execute(BankCalls.updatePolicy(0, policy));
     bank.getBankApi()

@@ -10,10 +10,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.offpay.admin.ServerId;
 import org.offpay.admin.provision.ClusterProvisioner;
+import org.offpay.ledger.api.query.ReadExpiry;
 import org.offpay.ledger.api.query.ReadShard;
 import org.offpay.ledger.api.query.ShardState;
 import org.offpay.localcluster.LocalClusterOptions;
 import org.offpay.localcluster.sample.SamplePayment;
+import org.offpay.protocol.Allowance;
 import org.offpay.systemtests.support.ServerClocks;
 import org.offpay.systemtests.support.TestCluster;
 
@@ -48,6 +50,19 @@ class AddedShardTimeTest {
             assertThat(readState(2).timeMillis())
                 .isCloseTo(System.currentTimeMillis() + STEP.toMillis(), TOLERANCE_MILLIS));
     waitUntilExpiryTimeIsTrue(2);
+
+    test.runCommand("expiry", "stop");
+    test.runCommand("topology", "add-shards", "--total=4");
+    TestCluster.waitUntilAsserted(
+        () ->
+            assertThat(
+                    test.getCluster()
+                        .getAdmin()
+                        .getLedger()
+                        .callShard(3, new ReadExpiry())
+                        .join()
+                        .isStopped())
+                .isTrue());
     clocks.stepClocks(servers, Duration.ZERO);
     TestCluster.waitUntilAsserted(
         () ->
@@ -64,7 +79,7 @@ class AddedShardTimeTest {
   private void waitUntilExpiryTimeIsTrue(int shard) {
     TestCluster.waitUntilAsserted(
         () ->
-            assertThat(readState(shard).expiryTimeMillis())
+            assertThat(readState(shard).expiryTimeMillis() + Allowance.DEFAULT_EXPIRY_MARGIN_MILLIS)
                 .isCloseTo(System.currentTimeMillis(), TOLERANCE_MILLIS));
   }
 

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -37,16 +38,21 @@ import org.offpay.localcluster.sample.SampleWallet;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.PacketHeader;
 import org.offpay.protocol.Verdict;
+import org.offpay.protocol.upload.UploadResult;
 import org.offpay.systemtests.support.FlippedBit;
 import org.offpay.systemtests.support.TestCluster;
 
-/** A payment that got {@code pending} settles, and the wait for it does not lock escrow forever. */
+/**
+ * A payment that got {@code pending} settles within the expiry margin, and no gateway delays the
+ * return of escrow.
+ */
 class DeliveredPaymentTest {
   private static final Duration ALLOWANCE_LIFETIME = Duration.ofSeconds(10);
   private static final Duration REPLAY_DELAY = Duration.ofSeconds(8);
-  private static final Duration LATE_UPLOAD_DELAY = Duration.ofSeconds(4);
-  private static final int MIN_HOLD_SECONDS = 30;
-  private static final String HOLD_METRIC = "offpay_shard_expiry_hold_seconds";
+
+  private static final Duration LONG_MARGIN = Duration.ofHours(1);
+  private static final Duration SHORT_MARGIN = Duration.ofSeconds(2);
+
   private static final long AMOUNT = 100;
   private static final ServerId NODE = ServerId.ofNode(0);
   private static final ServerId GATEWAY = ServerId.ofGateway(1);
@@ -82,52 +88,54 @@ class DeliveredPaymentTest {
     }
 
     @Test
-    void escrow_idleGatewayStaysDown_isHeldAndReportedUntilItReturns() throws IOException {
-      long startMillis = readShardTimeMillis();
-      waitUntilAsserted(
-          () -> assertThat(readShardState().expiryTimeMillis()).isGreaterThan(startMillis));
-      cluster.killServer(GATEWAY);
-      SamplePayer payer = createShortLivedPayer();
-      SamplePayment latePayment = payer.createPayment(0, payee, AMOUNT);
-      waitPastDeadline(payer);
-
-      waitUntilAsserted(
-          () ->
-              assertThat(cluster.getAdmin().readStatus().listProblems())
-                  .anyMatch(
-                      problem ->
-                          problem.contains(
-                              "no escrow is released without a report from gateway-1")));
-      assertThat(test.sumMetric(NODE, "offpay_shard_limiting_gateway_id")).isEqualTo(1);
-      waitUntilAsserted(
-          () -> assertThat(test.sumMetric(NODE, HOLD_METRIC)).isGreaterThan(MIN_HOLD_SECONDS));
-
-      assertThat(test.getBank().uploadPackets(0, List.of(latePayment.packet())))
-          .containsExactly(RETRY);
-      assertThat(readAvailableFunds().escrow()).isEqualTo(ESCROW_AMOUNT);
-
-      cluster.startServer(GATEWAY);
-
-      waitUntilAsserted(() -> assertThat(readAvailableFunds().balance()).isEqualTo(ESCROW_AMOUNT));
-      waitUntilAsserted(() -> assertThat(test.sumMetric(NODE, HOLD_METRIC)).isLessThan(5));
-      assertThat(test.uploadPayment(latePayment).outcome()).isEqualTo(Outcome.EXPIRED);
-    }
-
-    @Test
-    void escrow_deadGatewayIsRemovedAfterRestartOfShard_isHeldUntilThenAndReleased()
+    void escrow_gatewayStaysDown_returnsAfterTheMarginAndLatePaymentExpiresAtOnce()
         throws IOException {
       cluster.killServer(GATEWAY);
       SamplePayer payer = createShortLivedPayer();
+
+      waitPastDeadline(payer);
+      test.settlePayment(payer.createPayment(0, payee, AMOUNT));
+      assertThat(readAvailableFunds().escrow()).isEqualTo(ESCROW_AMOUNT - AMOUNT);
+
+      test.setExpiryMargin(SHORT_MARGIN);
+      waitUntilAsserted(
+          () -> assertThat(readAvailableFunds().balance()).isEqualTo(ESCROW_AMOUNT - AMOUNT));
+      assertThat(
+              test.getBank()
+                  .uploadPackets(0, List.of(payer.createPayment(1, payee, AMOUNT).packet())))
+          .singleElement()
+          .extracting(result -> ((UploadResult.Decided) result).decodeVerdict().outcome())
+          .isEqualTo(Outcome.EXPIRED);
+    }
+
+    @Test
+    void spooledPayment_gatewayIsDownBeyondTheMarginWhileExpiryIsStopped_settles()
+        throws IOException {
+      test.setExpiryMargin(SHORT_MARGIN);
+      assertThat(test.runCommand("expiry", "stop")).contains("stopped");
+      SamplePayer payer = createShortLivedPayer();
+      SamplePayment payment = payer.createPayment(0, payee, AMOUNT);
       cluster.killServer(NODE);
+      assertOnlySpooled(List.of(payment.packet()));
+      cluster.killServer(GATEWAY);
       cluster.startServer(NODE);
       cluster.waitForLeader(0);
+
       waitPastDeadline(payer);
-      assertThat(readAvailableFunds().escrow()).isEqualTo(ESCROW_AMOUNT);
+      assertThat(test.sumMetric(NODE, "offpay_shard_expiry_stopped")).isEqualTo(1);
+      assertThat(test.tryCommand("expiry", "advance", Instant.now().toString()).requireFailure())
+          .contains("could expire packets", GATEWAY.toString());
+      cluster.getServers().startAll();
+      waitUntilSpoolIsEmpty();
+      assertThat(test.runCommand("status", "--wait=60"))
+          .contains("expiry of shards [0] is stopped");
+      assertThat(readAvailableFunds().escrow()).isEqualTo(ESCROW_AMOUNT - AMOUNT);
 
-      test.runCommand("topology", "remove", GATEWAY.toString(), "--discard-spool");
-
-      waitUntilAsserted(() -> assertThat(readAvailableFunds().escrow()).isZero());
-      assertThat(readAvailableFunds().balance()).isEqualTo(ESCROW_AMOUNT);
+      assertThat(test.runCommand("expiry", "resume")).contains("running");
+      test.runCommand("expiry", "advance", Instant.now().toString());
+      assertThat(readShardState().expiryTimeMillis())
+          .isGreaterThan(payer.allowance().uploadDeadlineMillis());
+      assertSettledFromSpool(payment);
     }
 
     @Test
@@ -164,6 +172,7 @@ class DeliveredPaymentTest {
 
     @Test
     void escrow_junkIsSpooledAndReplayedRepeatedly_isReleased() throws IOException {
+      test.setExpiryMargin(SHORT_MARGIN);
       SamplePayer payer = createShortLivedPayer();
       // Its packets pass a gateway's checks, but name an allowance that their wallet lacks.
       SamplePayer forger =
@@ -199,8 +208,9 @@ class DeliveredPaymentTest {
     }
 
     @Test
-    void pendingPayment_gatewayIsLostAndShardReturnsAfterDeadline_settlesUnlessItWasLate()
-        throws IOException {
+    void pendingPayment_gatewayIsLostAndShardReturnsAfterDeadline_settles() throws IOException {
+      // The outage is longer than the margin, but does not use it up.
+      test.setExpiryMargin(REPLAY_DELAY);
       SamplePayer payer = createShortLivedPayer();
       SamplePayment payment = payer.createPayment(0, payee, AMOUNT);
       SamplePayment latePayment = payer.createPayment(1, payee, AMOUNT);
@@ -209,16 +219,14 @@ class DeliveredPaymentTest {
         cluster.killServer(node);
       }
       assertPending(List.of(payment.packet()));
-      long lateMillis = payer.allowance().uploadDeadlineMillis() + LATE_UPLOAD_DELAY.toMillis();
-      waitUntilAsserted(() -> assertThat(System.currentTimeMillis()).isGreaterThan(lateMillis));
-      assertPending(List.of(latePayment.packet()));
+      long endMillis = payer.allowance().uploadDeadlineMillis() + REPLAY_DELAY.toMillis();
+      waitUntilAsserted(() -> assertThat(System.currentTimeMillis()).isGreaterThan(endMillis));
       cluster.killServer(GATEWAY);
 
       for (ServerId node : stoppedNodes) {
         cluster.startServer(node);
       }
       cluster.waitForLeader(0);
-      test.runCommand("topology", "remove", GATEWAY.toString(), "--discard-spool");
 
       waitUntilAsserted(() -> assertThat(readAvailableFunds().escrow()).isZero());
       assertThat(test.getBank().readBalance(payee).balance()).isEqualTo(AMOUNT);
@@ -310,7 +318,10 @@ class DeliveredPaymentTest {
   private void createWallets(TestCluster started, int shard) throws IOException {
     test = started;
     cluster = test.getCluster();
-    Policy policy = Policy.DEFAULT.withAllowanceLimits(AllowanceLimits.UNRESTRICTED);
+    Policy policy =
+        Policy.DEFAULT
+            .withAllowanceLimits(AllowanceLimits.UNRESTRICTED)
+            .withExpiryMarginMillis(LONG_MARGIN.toMillis());
     test.getBank().getBankApi().execute(BankCalls.updatePolicy(0, policy));
     wallet = test.createWallet(shard);
     payee = test.createWallet(shard);
@@ -368,6 +379,9 @@ class DeliveredPaymentTest {
   }
 
   private void assertSettledFromSpool(SamplePayment payment) throws IOException {
+    waitUntilAsserted(
+        () -> assertThat(test.getBank().readBalance(payee).balance()).isEqualTo(AMOUNT));
+    test.setExpiryMargin(SHORT_MARGIN);
     waitUntilAsserted(() -> assertThat(readAvailableFunds().escrow()).isZero());
     assertThat(test.getBank().readBalance(payee).balance()).isEqualTo(AMOUNT);
     assertThat(test.getBank().readBalance(wallet).balance()).isEqualTo(ESCROW_AMOUNT - AMOUNT);

@@ -73,7 +73,10 @@ class ShardOutageTest {
   }
 
   private SamplePayer createPayerWithoutGracePeriod() throws IOException {
-    Policy policy = Policy.DEFAULT.withAllowanceLimits(AllowanceLimits.UNRESTRICTED);
+    Policy policy =
+        Policy.DEFAULT
+            .withAllowanceLimits(AllowanceLimits.UNRESTRICTED)
+            .withExpiryMarginMillis(10_000L);
     test.getBank().getBankApi().execute(BankCalls.updatePolicy(0, policy));
     return test.getBank()
         .createPayer(

@@ -174,6 +174,7 @@ class RestoreModelTest {
                     .policy()
                     .withAllowanceLimits(AllowanceLimits.UNRESTRICTED)
                     .withRetentionMillis(1_000)
+                    .withExpiryMarginMillis(1_000L)
                     .withGuarantee(new Guarantee(guarantee, 70, 1_000_000))));
     TestCluster.waitUntilAsserted(
         () -> assertThat(bank.executeOnce(BankCalls.getCachedPolicy())).isEqualTo(updated));

@@ -17,9 +17,11 @@ import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.BeforeEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
+import org.offpay.admin.ExpiryOperations;
 import org.offpay.admin.MonitoringClient;
 import org.offpay.admin.ServerId;
 import org.offpay.admin.provision.ClusterProvisioner;
+import org.offpay.api.policy.VersionedPolicy;
 import org.offpay.api.snapshot.ReplicaDigests.ReplicaDigest;
 import org.offpay.api.snapshot.Snapshot;
 import org.offpay.api.wallet.AllowanceRequest;
@@ -142,6 +144,22 @@ public final class TestCluster implements BeforeEachCallback, AfterEachCallback 
     for (String file : List.of("cluster.json", "monitoring-tokens/metrics")) {
       FileUtils.copyFile(source.resolve(file).toFile(), home.resolve(file).toFile());
     }
+  }
+
+  /** Sets the policy's expiry margin, and waits until every shard applies it. */
+  public void setExpiryMargin(Duration margin) throws IOException {
+    VersionedPolicy current = bank.getBankApi().execute(BankCalls.getPolicy());
+    bank.getBankApi()
+        .execute(
+            BankCalls.updatePolicy(
+                current.version(), current.policy().withExpiryMarginMillis(margin.toMillis())));
+    waitUntilAsserted(
+        () ->
+            assertThat(new ExpiryOperations(cluster.getAdmin()).readStates())
+                .allMatch(
+                    answer ->
+                        answer.state() != null
+                            && answer.state().marginMillis() == margin.toMillis()));
   }
 
   /** Registers wallets until one is on {@code shardId}, and returns that one. */
