@@ -1,4 +1,4 @@
-/** @import { Payment, PaymentView, WalletView } from "./types.js" */
+/** @import { Payment, PaymentView, StatementEntry, WalletView } from "./types.js" */
 import { renderBadge, renderCard, renderFields, renderTable, renderWarning } from "./components.js";
 import { formatAmount, formatDateTime, formatEnum, formatOutcome } from "./format.js";
 import { renderPaymentLink, renderWalletLink } from "./links.js";
@@ -69,6 +69,24 @@ export function renderPaymentList(title, payments, { currency, wallet_names: nam
   return rows.length === 0 ? nothing : renderCard(title, nothing, table);
 }
 
+/**
+ * Shows the text and the actor of an entry that the bank caused.
+ * @param {StatementEntry} entry
+ */
+export function renderInstruction({ narrative, actor, reason }) {
+  return [narrative, actor && `By ${actor}${reason ? `: ${reason}` : ""}`]
+    .filter(Boolean)
+    .map((text) => html`<div class="note"><bdi>${text}</bdi></div>`);
+}
+
+/** @param {StatementEntry} entry */
+function describeReimbursement({ type, chargeback_reference: reference }) {
+  if (type !== "refund") {
+    return `${formatEnum(type)} to the payee`;
+  }
+  return `${reference === undefined ? "Refund" : `Chargeback ${reference}`} to the payer`;
+}
+
 /** @param {Payment} payment */
 function renderOutcome({ outcome }) {
   return renderBadge(outcome === "settled" ? "ok" : "error", formatOutcome(outcome));
@@ -86,7 +104,7 @@ function renderTotal({ reimbursements, currency }, type, label) {
 function renderReimbursements({ reimbursements, currency, gaps }) {
   const rows = reimbursements.map((entry) => [
     formatDateTime(entry.time_millis),
-    entry.type === "refund" ? "Refund to the payer" : `${formatEnum(entry.type)} to the payee`,
+    [describeReimbursement(entry), renderInstruction(entry)],
     formatAmount(entry.amount, currency),
   ]);
   const table = renderTable({ Time: "text", Type: "text", Amount: "number" }, rows);

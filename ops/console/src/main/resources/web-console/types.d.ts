@@ -81,6 +81,10 @@ export interface StatementEntry {
   counterparty_name?: string;
   created_at_millis?: number;
   device_name?: string;
+  narrative?: string;
+  chargeback_reference?: string;
+  actor?: string;
+  reason?: string;
 }
 
 export interface Statement {

@@ -11,7 +11,7 @@ import {
 import { formatAmount, formatDateTime, formatEnum } from "./format.js";
 import { renderPaymentLink, renderWalletLink } from "./links.js";
 import { html, nothing } from "./lit-html.js";
-import { renderPaymentList } from "./payment.js";
+import { renderInstruction, renderPaymentList } from "./payment.js";
 
 const MAX_CLOSED_ALLOWANCE_COUNT = 100;
 
@@ -20,7 +20,7 @@ const STATUS_EFFECTS = {
   blocked:
     "It cannot load money for offline use. It still receives money, and payments from what it has loaded still settle.",
   frozen:
-    "It cannot load, withdraw or refund. It still receives money, and payments from what it has loaded still settle.",
+    "It cannot load, withdraw, transfer or refund. It still receives money, and payments from what it has loaded still settle.",
 };
 
 /** @type {Record<string, string>} */
@@ -132,7 +132,7 @@ function renderStatement({ wallet, statement, currency }, loadMoreEntries) {
     html`${describeType(entry)}
       <div class="note"><bdi>${entry.device_name}</bdi></div>`,
     entry.counterparty && renderWalletLink(entry.counterparty, entry.counterparty_name),
-    renderReference(wallet.wallet, entry),
+    [renderReference(wallet.wallet, entry), renderInstruction(entry)],
     formatChange(entry.balance_change),
     formatChange(entry.escrow_change),
   ]);
@@ -169,12 +169,14 @@ function describeType({
   balance_change: balanceChange,
   escrow_change: escrowChange,
   counterparty,
+  chargeback_reference: chargebackReference,
 }) {
   if (type === "payment" && balanceChange > 0 && escrowChange < 0) {
     return "Unload";
   }
   const direction = balanceChange > 0 ? "received" : "sent";
-  return counterparty ? `${formatEnum(type)} ${direction}` : formatEnum(type);
+  const name = chargebackReference === undefined ? formatEnum(type) : "Chargeback";
+  return counterparty ? `${name} ${direction}` : name;
 }
 
 /**

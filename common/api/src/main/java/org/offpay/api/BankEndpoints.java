@@ -1,6 +1,7 @@
 package org.offpay.api;
 
 import java.util.List;
+import org.offpay.api.bank.ChargebackRequest;
 import org.offpay.api.bank.DepositBatch;
 import org.offpay.api.bank.DepositResults;
 import org.offpay.api.bank.DevicePage;
@@ -20,6 +21,9 @@ import org.offpay.api.bank.RegistrationResults;
 import org.offpay.api.bank.StatusChange;
 import org.offpay.api.bank.Transaction;
 import org.offpay.api.bank.TransactionRequest;
+import org.offpay.api.bank.TransferRequest;
+import org.offpay.api.bank.TransferRequestBatch;
+import org.offpay.api.bank.TransferResults;
 import org.offpay.api.bank.WalletDetails;
 import org.offpay.api.bank.WithdrawalBatch;
 import org.offpay.api.bank.WithdrawalResults;
@@ -189,13 +193,37 @@ public final class BankEndpoints {
           WithdrawalBatch.class,
           WithdrawalResults.class,
           "Make up to 10000 withdrawals, each independently");
+  public static final Endpoint<TransferRequest, Transaction> TRANSFER =
+      TABLE.addWrite(
+          "transfer",
+          Access.OPERATOR,
+          "POST /v1/bank/transfers",
+          TransferRequest.class,
+          Transaction.class,
+          "Move money from one wallet's balance to another's, atomically");
+  public static final Endpoint<TransferRequestBatch, TransferResults> TRANSFER_BATCH =
+      TABLE.addWrite(
+          "transferBatch",
+          Access.OPERATOR,
+          "POST /v1/bank/transfer-batches",
+          TransferRequestBatch.class,
+          TransferResults.class,
+          "Make up to 10000 transfers, each independently");
+  public static final Endpoint<ChargebackRequest, Transaction> CHARGE_BACK =
+      TABLE.addWrite(
+          "chargeBack",
+          Access.OPERATOR,
+          "POST /v1/bank/chargebacks",
+          ChargebackRequest.class,
+          Transaction.class,
+          "Return a payment to its payer; this counts as a refund of it");
   public static final Endpoint<Void, Transaction> FIND_TRANSACTION =
       TABLE.addRead(
           "findTransaction",
           Access.AUDITOR,
           "/v1/bank/wallets/{wallet}/transactions",
           Transaction.class,
-          "Find a deposit, withdrawal or status change by its reference",
+          "Find a deposit, withdrawal, transfer, chargeback or status change by its reference",
           Parameter.WALLET,
           Parameter.EXTERNAL_REFERENCE);
   public static final Endpoint<Void, AllowancePage> LIST_ALLOWANCES =

@@ -6,6 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.offpay.protocol.DisplayNames;
 import org.offpay.protocol.Protocol;
+import org.offpay.protocol.WalletId;
 import org.offpay.protocol.WalletKey;
 import org.offpay.protocol.crypto.PortableCryptoProvider;
 
@@ -17,6 +18,9 @@ public final class Validation {
   public static final int MAX_BATCH_SIZE = 10_000;
   public static final int MAX_REFERENCE_BYTES = 128;
   public static final int MAX_DEVICE_NAME_BYTES = 64;
+
+  /** The length of unstructured remittance information in ISO 20022. */
+  public static final int MAX_FREE_TEXT_CHARACTERS = 140;
 
   private static final int MAX_QUOTED_LENGTH = 80;
   private static final char REPLACEMENT_CHARACTER = 0xFFFD;
@@ -76,6 +80,31 @@ public final class Validation {
           field + " must be 1 to " + MAX_REFERENCE_BYTES + " bytes of UTF-8, got " + byteCount);
     }
     checkPrintable(field, reference);
+  }
+
+  /** Requires visible text of 1 to {@link #MAX_FREE_TEXT_CHARACTERS} characters. Accepts null. */
+  public static void checkFreeText(String field, @Nullable String text) {
+    if (text != null) {
+      Protocol.requireRange(
+          "the length of " + field + " in characters",
+          text.codePointCount(0, text.length()),
+          1,
+          MAX_FREE_TEXT_CHARACTERS);
+      checkPrintable(field, text);
+      DisplayNames.requireVisible(field, text);
+    }
+  }
+
+  /** Requires a wallet's id in {@code field}, or its reference in {@code field}_reference. */
+  public static void checkWalletName(
+      String field, @Nullable WalletId id, @Nullable String reference) {
+    if ((id == null) == (reference == null)) {
+      throw new IllegalArgumentException(
+          "exactly one of " + field + " and " + field + "_reference is required");
+    }
+    if (reference != null) {
+      checkReference(field + "_reference", reference);
+    }
   }
 
   /** Refuses control characters, and the traces of text that was decoded in the wrong charset. */

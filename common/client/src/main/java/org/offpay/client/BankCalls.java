@@ -6,6 +6,7 @@ import org.offpay.api.BankEndpoints;
 import org.offpay.api.Endpoint;
 import org.offpay.api.Parameter;
 import org.offpay.api.bank.BatchItem;
+import org.offpay.api.bank.ChargebackRequest;
 import org.offpay.api.bank.DepositBatch;
 import org.offpay.api.bank.DepositResults;
 import org.offpay.api.bank.DevicePage;
@@ -27,6 +28,9 @@ import org.offpay.api.bank.RegistrationResults;
 import org.offpay.api.bank.StatusChange;
 import org.offpay.api.bank.Transaction;
 import org.offpay.api.bank.TransactionRequest;
+import org.offpay.api.bank.TransferRequest;
+import org.offpay.api.bank.TransferRequestBatch;
+import org.offpay.api.bank.TransferResults;
 import org.offpay.api.bank.WalletDetails;
 import org.offpay.api.bank.WithdrawalBatch;
 import org.offpay.api.bank.WithdrawalResults;
@@ -160,6 +164,21 @@ public final class BankCalls {
     return CallBuilder.of(BankEndpoints.WITHDRAW_BATCH)
         .build(new WithdrawalBatch(withdrawals))
         .map(WithdrawalResults::items);
+  }
+
+  public static ApiCall<Transaction> transferFunds(TransferRequest request) {
+    return CallBuilder.of(BankEndpoints.TRANSFER).build(request);
+  }
+
+  public static ApiCall<List<BatchItem<Transaction>>> transferBatch(
+      List<TransferRequest> transfers) {
+    return CallBuilder.of(BankEndpoints.TRANSFER_BATCH)
+        .build(new TransferRequestBatch(transfers))
+        .map(TransferResults::items);
+  }
+
+  public static ApiCall<Transaction> chargeBack(ChargebackRequest request) {
+    return CallBuilder.of(BankEndpoints.CHARGE_BACK).build(request);
   }
 
   public static ApiCall<Transaction> findTransaction(WalletId wallet, String externalReference) {

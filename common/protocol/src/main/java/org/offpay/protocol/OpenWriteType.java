@@ -7,6 +7,8 @@ public enum OpenWriteType {
   ACTIVATION,
   BLOCK,
   FREEZE,
+  TRANSFER,
+  CHARGEBACK,
   /** The withdrawal of what the bank deposited to a payer in order to pay a claim. */
   ADVANCE,
   REFUND,

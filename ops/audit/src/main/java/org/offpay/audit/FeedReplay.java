@@ -1,11 +1,15 @@
 package org.offpay.audit;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import org.offpay.api.Validation;
 import org.offpay.api.history.Cursor;
@@ -35,6 +39,7 @@ final class FeedReplay {
   private final PaymentLog payments;
   private final WalletDifferences balances;
   private final WalletDifferences escrows = new WalletDifferences();
+  private final Set<Map.Entry<WalletId, String>> transferReferences = new HashSet<>();
   private final LongAdder signatureCount = new LongAdder();
   private Cursor openingCursor;
   private long eventCount;
@@ -165,10 +170,32 @@ final class FeedReplay {
       }
       case OVERSPEND -> allowances.applyDecision(event);
       case ESCROW_RELEASE -> allowances.applyRelease(event);
-      case REFUND -> refunds.applyRefund(event);
+      case REFUND -> {
+        refunds.applyRefund(event);
+        if (event.findChargebackReference() != null) {
+          checkTransfer(event);
+        }
+      }
       case COMPENSATION -> refunds.applyCompensation(event);
+      case TRANSFER -> checkTransfer(event);
       case DEPOSIT, WITHDRAWAL -> {}
     }
+  }
+
+  /** Transfers and chargebacks share the external references of the debited wallet. */
+  private void checkTransfer(LedgerEvent event) {
+    String reference = requireNonNullElse(event.findChargebackReference(), event.reference());
+    violations.checkEvent(
+        transferReferences.add(Map.entry(event.wallet(), reference)),
+        event,
+        "reuses an external reference");
+    violations.checkEvent(
+        event.amount() > 0
+            && event.recipient() != null
+            && !event.wallet().equals(event.recipient()),
+        event,
+        "does not move money to another wallet");
+    violations.checkEvent(event.instruction() != null, event, "names no actor");
   }
 
   private void applyBalanceChanges(LedgerEvent event) {

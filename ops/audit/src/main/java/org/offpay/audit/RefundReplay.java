@@ -43,7 +43,8 @@ final class RefundReplay {
 
   void applyRefund(LedgerEvent refund) {
     RefundDetails details = refund.refund();
-    if (details != null) {
+    // A payee can choose the id that a chargeback derives from its external reference.
+    if (details != null && refund.findChargebackReference() == null) {
       violations.checkEvent(
           refundIds.add(Map.entry(refund.wallet(), details.refundId())),
           refund,

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.offpay.api.history.BankInstruction;
 import org.offpay.api.history.Cursor;
 import org.offpay.api.history.EventType;
 import org.offpay.api.history.LedgerEvent;
@@ -78,6 +79,38 @@ class FeedReplayTest {
   void compareWithSnapshot_misplacedMoneyWithEqualTotal_namesBothWallets() throws IOException {
     assertThat(auditRows(50, 69, 31))
         .contains("balance of wallet " + PAYEE, "by +1", "escrow of wallet " + PAYER, "by -1");
+  }
+
+  @Test
+  void compareWithSnapshot_transferAndChargeback_countsBoth() throws IOException {
+    addInstructedEvent(EventType.TRANSFER, 5, "fee", null);
+    addInstructedEvent(EventType.REFUND, 20, feed.get(2).reference(), "dispute");
+
+    assertThat(auditRows(75, 70, 5)).isEmpty();
+  }
+
+  @Test
+  void applyEvents_referenceOfATransferUsedAgain_isViolation() throws IOException {
+    addInstructedEvent(EventType.TRANSFER, 5, "fee", null);
+    addInstructedEvent(EventType.REFUND, 5, feed.get(2).reference(), "fee");
+
+    assertThat(auditRows(60, 70, 20)).contains("reuses an external reference");
+  }
+
+  @Test
+  void applyEvents_chargebackAndRefundAboveThePayment_isViolation() throws IOException {
+    addInstructedEvent(EventType.REFUND, 30, feed.get(2).reference(), "dispute");
+    addTransfer(EventType.REFUND, PAYEE, PAYER, 1, feed.get(2).reference(), null);
+
+    assertThat(auditRows(81, 70, -1)).contains("exceeds its payment");
+  }
+
+  @Test
+  void applyEvents_transferWithoutActorOrRecipient_isViolation() throws IOException {
+    addEvent(EventType.TRANSFER, 5, "fee");
+
+    assertThat(auditRows(45, 70, 30))
+        .contains("names no actor", "does not move money to another wallet");
   }
 
   @Test
@@ -244,6 +277,24 @@ class FeedReplayTest {
     feed.add(
         new LedgerEvent(
             0, feed.size(), 0, type, sender, amount, recipient, paymentId, null, null, details));
+  }
+
+  private void addInstructedEvent(
+      EventType type, long amount, String reference, String chargebackReference) {
+    feed.add(
+        new LedgerEvent(
+            0,
+            feed.size(),
+            0,
+            type,
+            PAYEE,
+            amount,
+            PAYER,
+            reference,
+            null,
+            null,
+            null,
+            new BankInstruction("clerk", null, null, chargebackReference)));
   }
 
   private RefundDetails createDetails(long serial) {

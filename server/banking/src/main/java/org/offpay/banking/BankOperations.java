@@ -9,6 +9,7 @@ public record BankOperations(
     WalletDevices devices,
     Enrolments enrolments,
     Transactions transactions,
+    TransferService transfers,
     AllowanceService allowances,
     Payments payments,
     PaymentRefunds refunds,
@@ -30,6 +31,7 @@ public record BankOperations(
     Claims claims = new Claims(context, policies);
     Transactions transactions = new Transactions(context);
     PaymentRefunds refunds = new PaymentRefunds(context, payments, claims);
+    TransferService transfers = new TransferService(context.ledger(), transactions, refunds);
     Compensations compensations = new Compensations(context, policies, payments);
     return new BankOperations(
         new BatchPacer(
@@ -40,6 +42,7 @@ public record BankOperations(
         devices,
         new Enrolments(context, wallets, devices),
         transactions,
+        transfers,
         new AllowanceService(context, policies),
         payments,
         refunds,
@@ -52,6 +55,6 @@ public record BankOperations(
         new DenyLists(context),
         compensations,
         claims,
-        new OpenWriteService(context, transactions, refunds, compensations, claims));
+        new OpenWriteService(context, transactions, transfers, refunds, compensations, claims));
   }
 }

@@ -2,10 +2,12 @@ package org.offpay.banking;
 
 import org.jspecify.annotations.Nullable;
 import org.offpay.api.Validation;
+import org.offpay.api.history.BankInstruction;
 import org.offpay.api.history.EventType;
 import org.offpay.api.history.LedgerEvent;
 import org.offpay.api.history.RefundDetails;
 import org.offpay.api.wallet.RefundId;
+import org.offpay.ledger.api.feed.EventNote;
 import org.offpay.ledger.api.feed.FeedCodec;
 import org.offpay.ledger.api.feed.FeedEvent;
 import org.offpay.ledger.api.feed.FeedEvent.AllowanceIssued;
@@ -28,10 +30,18 @@ import org.offpay.protocol.encoding.ByteText;
 
 /** Converts one archive record to its form in the API. */
 record EventConversion(
-    int shard, long position, FeedEvent event, @Nullable RefundOrigin refundOrigin) {
+    int shard,
+    long position,
+    FeedEvent event,
+    @Nullable RefundOrigin refundOrigin,
+    @Nullable EventNote note) {
   static LedgerEvent convertRecord(int shard, FeedRecord record) {
     return new EventConversion(
-            shard, record.position(), record.decode(), FeedCodec.findRefundOrigin(record.bytes()))
+            shard,
+            record.position(),
+            record.decode(),
+            FeedCodec.findRefundOrigin(record.bytes()),
+            FeedCodec.findNote(record.bytes()))
         .convertEvent();
   }
 
@@ -62,6 +72,9 @@ record EventConversion(
       return createEvent(
           EventType.REFUND, refund.recipient(), ByteText.encodeHex(refund.paymentId()));
     }
+    if (event instanceof FeedEvent.Transferred transfer) {
+      return createEvent(EventType.TRANSFER, transfer.recipient(), transfer.externalReference());
+    }
     Compensated compensation = (Compensated) event;
     return createEvent(
         EventType.COMPENSATION,
@@ -90,7 +103,17 @@ record EventConversion(
         reference,
         payment,
         allowance,
-        refundOrigin == null ? null : describeRefund(refundOrigin));
+        refundOrigin == null ? null : describeRefund(refundOrigin),
+        note == null ? null : describeNote(note));
+  }
+
+  private static BankInstruction describeNote(EventNote note) {
+    String reason = note.attribution().reason();
+    return new BankInstruction(
+        note.attribution().actor(),
+        reason.isEmpty() ? null : reason,
+        note.narrative().isEmpty() ? null : note.narrative(),
+        note.chargebackReference());
   }
 
   private static RefundDetails describeRefund(RefundOrigin origin) {

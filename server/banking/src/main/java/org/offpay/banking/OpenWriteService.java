@@ -29,6 +29,7 @@ import org.offpay.ledger.api.command.CloseOpenWrite;
 import org.offpay.ledger.api.command.FileClaim;
 import org.offpay.ledger.api.command.HoldClaim;
 import org.offpay.ledger.api.command.RefundInstruction;
+import org.offpay.ledger.api.command.TransferInstruction;
 import org.offpay.ledger.api.query.ListOpenWrites;
 import org.offpay.ledger.api.query.ReadRestoreStatus;
 import org.offpay.protocol.OpenWriteType;
@@ -42,6 +43,7 @@ import org.offpay.protocol.WalletId;
 public record OpenWriteService(
     BankContext bank,
     Transactions transactions,
+    TransferService transfers,
     PaymentRefunds refunds,
     Compensations compensations,
     Claims claims) {
@@ -183,6 +185,9 @@ public record OpenWriteService(
       case WITHDRAWAL, ADVANCE ->
           transactions.withdrawFunds(
               TransactionRequest.of(wallet, write.amount(), write.reference()));
+      case TRANSFER, CHARGEBACK ->
+          transfers.executeInstruction(
+              wallet, null, Cbor.decode(write.details(), TransferInstruction.class));
       case ACTIVATION -> changeStatus(wallet, AccountStatus.ACTIVE, entry);
       case BLOCK -> changeStatus(wallet, AccountStatus.BLOCKED, entry);
       case FREEZE -> changeStatus(wallet, AccountStatus.FROZEN, entry);
@@ -237,7 +242,7 @@ public record OpenWriteService(
    */
   private static boolean needsApproval(OpenWrite.Entry entry) {
     return switch (entry.write().kind()) {
-      case DEPOSIT, WITHDRAWAL, COMPENSATION -> true;
+      case DEPOSIT, WITHDRAWAL, TRANSFER, CHARGEBACK, COMPENSATION -> true;
       default -> entry.isHeld();
     };
   }
@@ -257,6 +262,8 @@ public record OpenWriteService(
     return switch (write.kind()) {
       case REFUND -> Cbor.decode(write.details(), RefundInstruction.class).payer();
       case COMPENSATION -> SignedPayment.decode(write.details()).payment().payee().wallet();
+      case TRANSFER, CHARGEBACK ->
+          Cbor.decode(write.details(), TransferInstruction.class).recipient();
       default -> null;
     };
   }
@@ -270,6 +277,9 @@ public record OpenWriteService(
         findWallet(write),
         write.walletReference(),
         findRecipient(write),
+        write.kind() == OpenWriteType.TRANSFER
+            ? Cbor.decode(write.details(), TransferInstruction.class).recipientReference()
+            : null,
         write.reference(),
         write.amount(),
         entry.openedAtMillis(),

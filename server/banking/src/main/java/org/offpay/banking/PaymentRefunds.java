@@ -247,7 +247,7 @@ public final class PaymentRefunds {
    * The credit carries the snapshot epoch of the payer's shard, so no snapshot can then hold the
    * refund without its payment.
    */
-  private CompletableFuture<Payment> deliverCredit(Payment payment) {
+  CompletableFuture<Payment> deliverCredit(Payment payment) {
     int payeeShard = payment.payee().wallet().shard();
     return payment.payer().shard() == payeeShard
         ? completedFuture(payment)
@@ -259,7 +259,7 @@ public final class PaymentRefunds {
   /**
    * Has one refusal for every cause, so that a wallet cannot learn which serials another has used.
    */
-  private CompletableFuture<Payment> readSettledPayment(WalletId payee, RefundRequest request) {
+  CompletableFuture<Payment> readSettledPayment(WalletId payee, RefundRequest request) {
     return findPaidPayment(request)
         .handle(
             (paid, error) -> {

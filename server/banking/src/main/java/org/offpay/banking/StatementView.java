@@ -28,14 +28,13 @@ final class StatementView {
   private final WalletId wallet;
   private final @Nullable DeviceId primaryId;
   private final boolean hasSignedPayments;
-  private final boolean showsPayerNames;
+  private final boolean isForBank;
   private final Map<WalletId, String> walletNames = new ConcurrentHashMap<>();
   private final Map<DeviceId, String> deviceNames = new ConcurrentHashMap<>();
 
-  StatementView(
-      WalletId wallet, WalletProfile profile, StatementQuery query, boolean showsPayerNames) {
+  StatementView(WalletId wallet, WalletProfile profile, StatementQuery query, boolean isForBank) {
     this.wallet = wallet;
-    this.showsPayerNames = showsPayerNames;
+    this.isForBank = isForBank;
     byte[] primaryKey = profile.publicKey();
     primaryId = primaryKey == null ? null : DeviceId.of(new WalletKey(primaryKey));
     hasSignedPayments = query.hasSignedPayments();
@@ -104,7 +103,8 @@ final class StatementView {
             findNamedCounterparty(event).map(walletNames::get).orElse(null),
             device.orElse(null),
             device.map(deviceNames::get).orElse(null),
-            hasSignedPayments ? event.signedPayment() : null));
+            hasSignedPayments ? event.signedPayment() : null,
+            isForBank));
   }
 
   /** A payee showed its name in the payment request. A payer disclosed none. */
@@ -112,7 +112,7 @@ final class StatementView {
     boolean isPayee =
         (event.type() == EventType.PAYMENT && wallet.equals(event.wallet()))
             || (event.type() == EventType.REFUND && wallet.equals(event.recipient()));
-    return Optional.ofNullable(isPayee || showsPayerNames ? event.findCounterparty(wallet) : null);
+    return Optional.ofNullable(isPayee || isForBank ? event.findCounterparty(wallet) : null);
   }
 
   private Optional<DeviceId> findDevice(LedgerEvent event) {
@@ -121,7 +121,7 @@ final class StatementView {
       return Optional.of(payment.payment().requestId().getDeviceId());
     }
     return Optional.ofNullable(event.refund())
-        .filter(refund -> wallet.equals(event.wallet()))
+        .filter(refund -> wallet.equals(event.wallet()) && event.findChargebackReference() == null)
         .map(RefundDetails::deviceId);
   }
 }

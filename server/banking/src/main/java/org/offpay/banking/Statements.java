@@ -44,8 +44,7 @@ public final class Statements {
                     wallet,
                     state,
                     query,
-                    new StatementView(
-                        wallet, state.profile(), query, /* showsPayerNames= */ true)));
+                    new StatementView(wallet, state.profile(), query, /* isForBank= */ true)));
   }
 
   /** Reads a page for a phone. An added device gets only its own entries. */
@@ -63,7 +62,7 @@ public final class Statements {
         wallet,
         caller.state(),
         query,
-        new StatementView(wallet, caller.state().profile(), query, /* showsPayerNames= */ false));
+        new StatementView(wallet, caller.state().profile(), query, /* isForBank= */ false));
   }
 
   /** Reads a page with signed payments and without names, which saves two round trips. */

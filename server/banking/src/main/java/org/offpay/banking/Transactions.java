@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.offpay.api.bank.AccountStatus;
 import org.offpay.api.bank.Lookup;
@@ -20,6 +21,7 @@ import org.offpay.ledger.api.ExternalTransaction.Kind;
 import org.offpay.ledger.api.OpenWrite;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
+import org.offpay.ledger.api.Reply;
 import org.offpay.ledger.api.WalletProfile;
 import org.offpay.ledger.api.WalletStatus;
 import org.offpay.ledger.api.command.Command;
@@ -49,32 +51,27 @@ public final class Transactions {
     ledger = bank.ledger();
   }
 
+  /** Creates the command that stores a write's refusal on the shard of {@code wallet}. */
+  interface RefusalFactory {
+    RecordRefusal<ExternalTransaction> createCommand(WalletId wallet, Reply.Refusal refusal);
+  }
+
   public CompletableFuture<Transaction> depositFunds(TransactionRequest request) {
-    String reference = request.externalReference();
-    long amount = request.amount();
-    return resolveWallet(request, Kind.DEPOSIT)
-        .thenCompose(
-            wallet ->
-                decideTransaction(
-                    wallet,
-                    reference,
-                    Kind.DEPOSIT,
-                    amount,
-                    () -> ledger.callHomeShard(wallet, new Deposit(wallet, amount, reference))));
+    return decideRequest(
+        request,
+        Kind.DEPOSIT,
+        wallet ->
+            ledger.callHomeShard(
+                wallet, new Deposit(wallet, request.amount(), request.externalReference())));
   }
 
   public CompletableFuture<Transaction> withdrawFunds(TransactionRequest request) {
-    String reference = request.externalReference();
-    long amount = request.amount();
-    return resolveWallet(request, Kind.WITHDRAWAL)
-        .thenCompose(
-            wallet ->
-                decideTransaction(
-                    wallet,
-                    reference,
-                    Kind.WITHDRAWAL,
-                    amount,
-                    () -> ledger.executeDebit(new Withdraw(wallet, amount, reference))));
+    return decideRequest(
+        request,
+        Kind.WITHDRAWAL,
+        wallet ->
+            ledger.executeDebit(
+                new Withdraw(wallet, request.amount(), request.externalReference())));
   }
 
   public CompletableFuture<Transaction> changeStatus(WalletId wallet, StatusChange change) {
@@ -88,7 +85,10 @@ public final class Transactions {
             ? new SetOrderedStatus(command, appliedAtMillis)
             : command;
     return decideTransaction(
-        wallet, reference, command.getKind(), 0, () -> ledger.callHomeShard(wallet, request));
+        wallet,
+        reference,
+        () -> ledger.callHomeShard(wallet, request),
+        createRefusalFactory(reference, command.getKind(), 0));
   }
 
   public CompletableFuture<Transaction> findTransaction(WalletId wallet, String reference) {
@@ -137,12 +137,36 @@ public final class Transactions {
             });
   }
 
-  private CompletableFuture<WalletId> resolveWallet(TransactionRequest request, Kind kind) {
-    String walletReference = request.walletReference();
+  private CompletableFuture<Transaction> decideRequest(
+      TransactionRequest request,
+      Kind kind,
+      Function<WalletId, CompletableFuture<ExternalTransaction>> attempt) {
+    String reference = request.externalReference();
+    return decideWrite(
+        OpenWrite.ofTransaction(
+            kind, request.wallet(), request.walletReference(), reference, request.amount()),
+        attempt,
+        createRefusalFactory(reference, kind, request.amount()));
+  }
+
+  /** Resolves the wallet that {@code write} names, and gets the one answer to {@code attempt}. */
+  CompletableFuture<Transaction> decideWrite(
+      OpenWrite write,
+      Function<WalletId, CompletableFuture<ExternalTransaction>> attempt,
+      RefusalFactory refusals) {
+    return resolveWallet(write, refusals)
+        .thenCompose(
+            wallet ->
+                decideTransaction(
+                    wallet, write.reference(), () -> attempt.apply(wallet), refusals));
+  }
+
+  private CompletableFuture<WalletId> resolveWallet(OpenWrite write, RefusalFactory refusals) {
+    String walletReference = write.walletReference();
     if (walletReference != null) {
-      return resolveReference(walletReference, request, kind);
+      return resolveReference(walletReference, write);
     }
-    WalletId wallet = requireNonNull(request.wallet());
+    WalletId wallet = requireNonNull(write.wallet());
     if (RegisterWallet.getDirectoryShard(wallet) == wallet.shard()) {
       return completedFuture(wallet);
     }
@@ -150,49 +174,52 @@ public final class Transactions {
         ledger
             .callHomeShard(wallet, new ReadNoEarlyWritesMark(wallet))
             .thenCompose(
-                isMarked ->
-                    isMarked ? completedFuture(wallet) : resolveOnDirectory(wallet, request, kind));
+                isMarked -> isMarked ? completedFuture(wallet) : resolveOnDirectory(wallet, write));
     return Futures.recoverRefusal(
         resolution,
         RefusalCode.UNKNOWN_WALLET,
         () ->
             decideTransaction(
                     wallet,
-                    request.externalReference(),
-                    kind,
-                    request.amount(),
+                    write.reference(),
                     () ->
                         CompletableFuture.failedFuture(
                             new RefusalException(
                                 RefusalCode.UNKNOWN_WALLET,
-                                "wallet " + wallet + " is not registered")))
+                                "wallet " + wallet + " is not registered")),
+                    refusals)
                 .thenApply(Transaction::wallet));
   }
 
   /** Only the directory shard knows whether the transaction was refused before the registration. */
-  private CompletableFuture<WalletId> resolveOnDirectory(
-      WalletId wallet, TransactionRequest request, Kind kind) {
+  private CompletableFuture<WalletId> resolveOnDirectory(WalletId wallet, OpenWrite write) {
     return ledger
         .callHomeShard(wallet, new ReadWallet(wallet))
         .thenApply(state -> state.profile().externalReference())
         .thenCompose(
             walletReference ->
-                resolveReference(walletReference, request, kind)
+                resolveReference(walletReference, write)
                     .thenCombine(
                         bank.markNoEarlyWrites(wallet, walletReference),
                         (resolved, done) -> resolved));
   }
 
-  private CompletableFuture<WalletId> resolveReference(
-      String walletReference, TransactionRequest request, Kind kind) {
+  private CompletableFuture<WalletId> resolveReference(String walletReference, OpenWrite write) {
     int shard = ledger.getDirectoryShard(walletReference);
-    String reference = request.externalReference();
+    String reference = write.reference();
     CompletableFuture<WalletId> resolution =
         FinalRefusals.listIfOpen(
             ledger.callShard(shard, new ResolveWalletReference(walletReference, reference)),
             ledger,
             shard,
-            () -> OpenWrite.ofTransaction(kind, null, walletReference, reference, request.amount()),
+            () ->
+                new OpenWrite(
+                    write.kind(),
+                    null,
+                    walletReference,
+                    reference,
+                    write.amount(),
+                    write.details()),
             RefusalCode.NOT_FOUND);
     // Before entry format 5, a request by id could apply a refused transaction. It is then applied.
     Supplier<CompletableFuture<WalletId>> findApplied =
@@ -210,16 +237,17 @@ public final class Transactions {
   private CompletableFuture<Transaction> decideTransaction(
       WalletId wallet,
       String reference,
-      Kind kind,
-      long amount,
-      Supplier<CompletableFuture<ExternalTransaction>> attempt) {
+      Supplier<CompletableFuture<ExternalTransaction>> attempt,
+      RefusalFactory refusals) {
     return FinalRefusals.decideWrite(
             attempt,
-            refusal ->
-                ledger.writeToHomeShard(
-                    wallet,
-                    new RecordRefusal.OfTransaction(wallet, reference, kind, amount, refusal)))
+            refusal -> ledger.writeToHomeShard(wallet, refusals.createCommand(wallet, refusal)))
         .thenApply(applied -> describeTransaction(wallet, reference, applied));
+  }
+
+  private static RefusalFactory createRefusalFactory(String reference, Kind kind, long amount) {
+    return (wallet, refusal) ->
+        new RecordRefusal.OfTransaction(wallet, reference, kind, amount, refusal);
   }
 
   private static Transaction describeTransaction(

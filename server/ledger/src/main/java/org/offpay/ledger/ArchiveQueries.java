@@ -3,11 +3,13 @@ package org.offpay.ledger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.offpay.ledger.api.Limits;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
+import org.offpay.ledger.api.feed.FeedCodec;
 import org.offpay.ledger.api.feed.FeedPage;
 import org.offpay.ledger.api.feed.FeedPositions;
 import org.offpay.ledger.api.feed.FeedRecord;
@@ -16,13 +18,36 @@ import org.offpay.ledger.api.query.ReadFeed;
 import org.offpay.ledger.api.query.ReadStatement;
 import org.offpay.ledger.api.query.ScanStatement;
 import org.offpay.ledger.store.Archive;
+import org.offpay.protocol.WalletId;
 
 /**
  * Reads the archive between two indexes that were taken under the ledger's lock. Records are
  * immutable, so the reads themselves need no lock.
  */
 record ArchiveQueries(
-    Archive archive, FeedPositions positions, TimeRuns timeRuns, long startIndex, long endIndex) {
+    Archive archive,
+    NoteReader notes,
+    FeedPositions positions,
+    TimeRuns timeRuns,
+    long startIndex,
+    long endIndex) {
+
+  /** Reads the encoded {@code EventNote} of a record, under the ledger's lock. */
+  interface NoteReader {
+    Optional<byte[]> findNote(WalletId wallet, long index);
+  }
+
+  /** Returns the archive's {@code record} at {@code index} with its position and its note. */
+  FeedRecord describeRecord(long index, byte[] record) {
+    Optional<byte[]> note =
+        FeedCodec.mayHaveNote(record)
+            ? notes.findNote(FeedCodec.decode(record).wallet(), index)
+            : Optional.empty();
+    return new FeedRecord(
+        positions.toPosition(index),
+        note.isPresent() ? FeedCodec.attachNote(record, note.get()) : record);
+  }
+
   /** Returns the record of the decision for the payment's serial, if there is one. */
   static byte @Nullable [] findDecision(Archive archive, PaymentView payment) {
     long position = archive.findSerial(payment.getPayer(), payment.getSerial());
@@ -87,7 +112,7 @@ record ArchiveQueries(
             index -> {
               byte[] record = archive.read(index);
               if (record != null) {
-                records.add(new FeedRecord(positions.toPosition(index), record));
+                records.add(describeRecord(index, record));
               }
             });
     return records;

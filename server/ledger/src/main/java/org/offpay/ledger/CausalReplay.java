@@ -13,6 +13,7 @@ import org.offpay.ledger.ClaimRows.Claim;
 import org.offpay.ledger.api.AllowanceTerms;
 import org.offpay.ledger.api.command.AcknowledgeTransfer;
 import org.offpay.ledger.api.command.ApplyTransfer;
+import org.offpay.ledger.api.command.ChargeBack;
 import org.offpay.ledger.api.command.Command;
 import org.offpay.ledger.api.command.CompensateClaim;
 import org.offpay.ledger.api.command.CreateWallet;
@@ -20,6 +21,7 @@ import org.offpay.ledger.api.command.PayCompensatedClaim;
 import org.offpay.ledger.api.command.Refund;
 import org.offpay.ledger.api.command.RefundById;
 import org.offpay.ledger.api.command.RefundInstruction;
+import org.offpay.ledger.api.command.TransferFunds;
 import org.offpay.ledger.api.feed.FeedCodec;
 import org.offpay.ledger.api.query.AllowanceState;
 import org.offpay.ledger.api.query.ListAllowances;
@@ -155,7 +157,15 @@ public final class CausalReplay {
     }
     if (command instanceof RefundById refund) {
       RefundInstruction instruction = refund.instruction();
-      return new Cause(instruction.payer().shard(), home -> isPaymentApplied(home, instruction));
+      return awaitPayment(instruction.payer(), instruction.serial(), instruction.paymentId());
+    }
+    if (command instanceof ChargeBack chargeback) {
+      return awaitPayment(
+          chargeback.getPayer(), chargeback.getSale().serial(), chargeback.getSale().paymentId());
+    }
+    if (command instanceof TransferFunds transfer) {
+      WalletId recipient = transfer.recipient().wallet();
+      return new Cause(recipient.shard(), home -> home.wallets.contains(recipient));
     }
     return command instanceof Refund refund
         ? new Cause(refund.payer().shard(), home -> isPaymentApplied(home, refund))
@@ -183,9 +193,12 @@ public final class CausalReplay {
     return claim != null && claim.mayBeCompensated();
   }
 
-  private static boolean isPaymentApplied(Shard home, RefundInstruction refund) {
-    return isDecidedOrRetired(home, refund.payer(), refund.serial())
-        || home.claims.isPaid(refund.payer(), refund.serial(), new PaymentId(refund.paymentId()));
+  private static Cause awaitPayment(WalletId payer, long serial, byte[] paymentId) {
+    return new Cause(
+        payer.shard(),
+        home ->
+            isDecidedOrRetired(home, payer, serial)
+                || home.claims.isPaid(payer, serial, new PaymentId(paymentId)));
   }
 
   /**

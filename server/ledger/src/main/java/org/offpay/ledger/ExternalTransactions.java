@@ -97,6 +97,14 @@ final class ExternalTransactions {
   }
 
   ExternalTransaction refuse(RecordRefusal.OfTransaction command) {
+    return refuse(
+        command,
+        OpenWrite.ofTransaction(
+            command.kind(), command.wallet(), null, command.externalReference(), command.amount()));
+  }
+
+  /** After a restore, lists {@code write} instead of storing the refusal. */
+  ExternalTransaction refuse(RecordRefusal.OfTransaction command, OpenWrite write) {
     AnswerRow refusal =
         getRefusalRow(
             command.wallet(), command.externalReference(), command.kind(), command.amount());
@@ -106,14 +114,7 @@ final class ExternalTransactions {
         command.kind(),
         command.amount(),
         () -> {
-          openWrites.deferRefusal(
-              OpenWrite.ofTransaction(
-                  command.kind(),
-                  command.wallet(),
-                  null,
-                  command.externalReference(),
-                  command.amount()),
-              command.refusal());
+          openWrites.deferRefusal(write, command.refusal());
           return refusal.storeAnswer(command, command.refusal()).timeMillis();
         });
   }
@@ -137,7 +138,7 @@ final class ExternalTransactions {
   }
 
   /** {@code operation} returns the time of the transaction. */
-  private ExternalTransaction applyOnce(
+  ExternalTransaction applyOnce(
       WalletId wallet,
       String reference,
       ExternalTransaction.Kind kind,

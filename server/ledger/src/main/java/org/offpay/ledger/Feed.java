@@ -2,6 +2,7 @@ package org.offpay.ledger;
 
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.offpay.ledger.api.AllowanceTerms;
@@ -15,6 +16,7 @@ import org.offpay.ledger.api.Reply;
 import org.offpay.ledger.api.command.RemoveFeedConsumer;
 import org.offpay.ledger.api.command.SetFeedCursor;
 import org.offpay.ledger.api.command.SetFeedStart;
+import org.offpay.ledger.api.feed.EventNote;
 import org.offpay.ledger.api.feed.FeedCodec;
 import org.offpay.ledger.api.feed.FeedCursor;
 import org.offpay.ledger.api.feed.FeedEvent;
@@ -146,8 +148,8 @@ final class Feed {
     return serial >= MIN_POSTED_SERIAL && format.isAtLeast(EntryFormat.V5);
   }
 
-  ArchiveQueries openQueries() {
-    return new ArchiveQueries(archive, positions, timeRuns, startPosition, endPosition);
+  ArchiveQueries openQueries(ArchiveQueries.NoteReader notes) {
+    return new ArchiveQueries(archive, notes, positions, timeRuns, startPosition, endPosition);
   }
 
   void addConsumer(String name) {
@@ -220,6 +222,15 @@ final class Feed {
         archive.indexWallet(key, position);
       }
     }
+  }
+
+  /** Stores {@code note} for the latest record, which starts from {@code wallet}. */
+  void annotateLastRecord(WalletId wallet, EventNote note) {
+    rows.put(Table.EVENT_NOTE.createKey(wallet.value(), endPosition - 1), Cbor.encode(note));
+  }
+
+  Optional<byte[]> findNote(WalletId wallet, long index) {
+    return Optional.ofNullable(rows.get(Table.EVENT_NOTE.createKey(wallet.value(), index)));
   }
 
   /** Returns the record of a serial that an unretired allowance has marked as decided. */

@@ -289,7 +289,10 @@ public final class Ledger {
   }
 
   private ArchiveQueries openArchive() {
-    return callLocked(shard.feed::openQueries);
+    return callLocked(
+        () ->
+            shard.feed.openQueries(
+                (wallet, index) -> callLocked(() -> shard.feed.findNote(wallet, index))));
   }
 
   private ListDeniedAllowances.Result listDeniedAllowances(ListDeniedAllowances query) {

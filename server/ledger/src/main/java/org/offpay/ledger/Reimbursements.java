@@ -54,10 +54,21 @@ final class Reimbursements {
 
   /** Executes {@code event}, whose encoding is {@code record}. */
   Refund.Result refund(FeedEvent.Refunded event, byte[] record, long paymentAmount) {
+    return countRefund(event, paymentAmount, () -> moveMoney(event, record, event.recipient()));
+  }
+
+  /** As {@link #refund}, but even from a frozen wallet: the bank freezes a suspect payee first. */
+  void chargeBack(FeedEvent.Refunded event, byte[] record, long paymentAmount) {
+    requireReachable(event.recipient());
+    countRefund(event, paymentAmount, () -> transferFunds(event, record, event.recipient()));
+  }
+
+  private Refund.Result countRefund(
+      FeedEvent.Refunded event, long paymentAmount, Runnable movement) {
     CappedTotal refunds =
         CappedTotal.read(rows, Table.REFUND_TOTAL.createKey(event.paymentId()), paymentAmount);
     refunds.requireRemaining(event.amount(), "refunds of this payment");
-    moveMoney(event, record, event.recipient());
+    movement.run();
     if (event.amount() == refunds.getRemaining()) {
       Declines.deleteDecline(rows, event.wallet(), event.paymentId());
     }

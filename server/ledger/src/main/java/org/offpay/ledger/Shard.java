@@ -44,6 +44,7 @@ import org.offpay.ledger.api.command.SealOutbox;
 import org.offpay.ledger.api.command.SetExpiryMargin;
 import org.offpay.ledger.api.command.SetShardCount;
 import org.offpay.ledger.api.command.SetSilentGateways;
+import org.offpay.ledger.api.command.TransferFunds;
 import org.offpay.ledger.api.command.Withdraw;
 import org.offpay.ledger.api.query.CheckClaim;
 import org.offpay.ledger.api.query.CheckRegistration;
@@ -63,6 +64,7 @@ import org.offpay.ledger.api.query.ReadExpiry;
 import org.offpay.ledger.api.query.ReadFormerKey;
 import org.offpay.ledger.api.query.ReadPaymentCounts;
 import org.offpay.ledger.api.query.ReadPendingCredits;
+import org.offpay.ledger.api.query.ReadRecipient;
 import org.offpay.ledger.api.query.ReadRestoreStatus;
 import org.offpay.ledger.api.query.ReadShard;
 import org.offpay.ledger.api.query.ReadStatusCause;
@@ -272,8 +274,9 @@ final class Shard {
       // The proposing node checks the limit too, but by its own clock, which may be far ahead.
       boolean exceedsLimit =
           maxEpoch == CutSnapshot.MAX_EPOCH
-              && command instanceof CutSnapshot cut
-              && !cut.isWithinLimit(clock.getTimeMillis());
+              && (command instanceof CutSnapshot || command instanceof TransferFunds)
+              && !new CutSnapshot(((EpochCommand<?>) command).epoch())
+                  .isWithinLimit(clock.getTimeMillis());
       if (command instanceof EpochCommand<?> marked
           && marked.epoch() <= maxEpoch
           && !exceedsLimit) {
@@ -404,6 +407,15 @@ final class Shard {
     handlers.add(Withdraw.class, transactions::withdraw);
     new StatusChanges(rows, format, clock, wallets, restore, openWrites, transactions)
         .addHandlers(handlers);
+    new BankTransfers(rows, clock, wallets, feed, transactions, reimbursements)
+        .addHandlers(handlers);
+    handlers.add(
+        ReadRecipient.class,
+        query ->
+            new ReadRecipient.Result(
+                query.wallet(),
+                wallets.getProfile(query.wallet()).externalReference(),
+                snapshotEpoch));
     handlers.add(FindExternalTransaction.class, transactions::find);
     handlers.add(ListEvidence.class, evidence::list);
     handlers.add(ReadStatusCause.class, query -> wallets.getStatusCause(query.wallet()));

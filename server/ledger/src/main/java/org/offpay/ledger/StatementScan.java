@@ -76,8 +76,7 @@ final class StatementScan {
           && matchesTime(record)
           && matchesDevice(record)
           && matchesPaymentId(record)) {
-        records.add(
-            new FeedRecord(retained.positions().toPosition(indexes[examinedCount]), record));
+        records.add(retained.describeRecord(indexes[examinedCount], record));
       }
     }
     boolean hasMore = examinedCount < indexes.length;

@@ -86,6 +86,10 @@ enum Table {
   RESERVED_DEVICE_NAME(39),
   /** Wallet, payment id: the {@code RecordDecline}, until the payment is refunded in full. */
   DECLINE(90),
+  /** Wallet, archive index: the {@code EventNote} of the wallet's record. */
+  EVENT_NOTE(110),
+  /** Wallet, external reference: digests of the other arguments of a transfer or chargeback. */
+  TRANSFER_ARGUMENTS(111),
   /** Kind: one of the {@link PaymentCounts}. */
   PAYMENT_COUNT(91),
   /** Consumer name: the refusal of every later {@code SetFeedCursor}. */

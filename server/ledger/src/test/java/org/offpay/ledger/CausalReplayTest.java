@@ -23,6 +23,7 @@ import org.offpay.ledger.api.command.RefundInstruction;
 import org.offpay.ledger.api.command.RegisterWallet;
 import org.offpay.ledger.api.command.ReplaceKey;
 import org.offpay.ledger.api.command.SealOutbox;
+import org.offpay.ledger.api.query.ReadRecipient;
 import org.offpay.ledger.api.query.SnapshotTotals;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.PaymentId;
@@ -107,6 +108,26 @@ class CausalReplayTest {
         TestPayment.create(home.issueAllowance(payer, 10), 0, allowances.get(1).wallet(), 10);
     home.settle(payment);
     refundOnShard1(payment, hasId);
+
+    assertLastEntryOfShard1NeedsThatOfShard0();
+  }
+
+  @Test
+  void replay_chargebackOfUnsavedPayment_stopsBeforeIt() {
+    TestPayment payment = TestPayment.create(allowances.get(0), 0, allowances.get(1).wallet(), 10);
+    shards.get(0).settle(payment);
+    shards.get(1).call(TestTransfers.createChargeback(payment, 10, "dispute"));
+
+    assertLastEntryOfShard1NeedsThatOfShard0();
+  }
+
+  @Test
+  void replay_transferToUnsavedWallet_stopsBeforeIt() {
+    ReadRecipient.Result recipient =
+        shards.get(0).call(new ReadRecipient(shards.get(0).createWallet(0)));
+    shards
+        .get(1)
+        .call(TestTransfers.createTransfer(allowances.get(1).wallet(), recipient, 10, "fee"));
 
     assertLastEntryOfShard1NeedsThatOfShard0();
   }

@@ -9,14 +9,18 @@ import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.offpay.ledger.api.AllowanceTerms;
+import org.offpay.ledger.api.Attribution;
 import org.offpay.ledger.api.command.CutSnapshot;
 import org.offpay.ledger.api.command.Deposit;
 import org.offpay.ledger.api.command.IssueAllowance;
 import org.offpay.ledger.api.command.Refund;
 import org.offpay.ledger.api.command.RegisterWallet;
 import org.offpay.ledger.api.command.SealOutbox;
+import org.offpay.ledger.api.command.TransferFunds;
+import org.offpay.ledger.api.command.TransferInstruction;
 import org.offpay.ledger.api.command.VerifiedAuthorization;
 import org.offpay.ledger.api.command.Withdraw;
+import org.offpay.ledger.api.query.ReadRecipient;
 import org.offpay.ledger.api.query.ReadWallet;
 import org.offpay.ledger.api.query.WalletState;
 import org.offpay.protocol.PaymentLayout;
@@ -44,6 +48,7 @@ final class LedgerSimulation {
     addStep(15, this::sendCopy);
     addStep(3, this::requestAllowance);
     addStep(3, this::sendBalanceChange);
+    addStep(4, this::sendBankTransfer);
     addStep(6, () -> cluster.sendCommand(pickShard(), new SealOutbox(pickShard())));
     addStep(20, () -> cluster.sendTransfer(pick(cluster.groups).pickReplica(), pickShard()));
     addStep(6, () -> readers.startBalanceRead(pickPayee()));
@@ -147,6 +152,38 @@ final class LedgerSimulation {
                   80,
                   amount,
                   random.nextBoolean());
+        });
+  }
+
+  /**
+   * Draws from few references and payments, so that attempts repeat, conflict and reach the cap.
+   */
+  private void sendBankTransfer() {
+    WalletId wallet = pickPayee();
+    WalletId recipient = pick(wallets);
+    long amount = 10L * (1 + random.nextInt(3));
+    String reference = "order-" + random.nextInt(8);
+    byte[] paymentId = TestShard.createBytes(32, wallet.value() + random.nextInt(2));
+    int kind = random.nextInt(4);
+    TransferInstruction instruction =
+        new TransferInstruction(
+            reference,
+            amount,
+            recipient,
+            null,
+            kind == 0 ? new TransferInstruction.DisputedSale(0, paymentId) : null,
+            "",
+            new Attribution("clerk-" + random.nextInt(2), ""));
+    cluster.sendCommand(
+        wallet.shard(),
+        switch (kind) {
+          case 0 -> TestTransfers.createChargeback(wallet, instruction, 40);
+          case 1 -> new Refund(wallet, authorize(), paymentId, recipient, 40, amount, true);
+          default ->
+              new TransferFunds(
+                  wallet,
+                  instruction,
+                  cluster.query(recipient.shard(), new ReadRecipient(recipient)));
         });
   }
 

@@ -17,6 +17,8 @@ class LedgerSimulationTest {
   @Test
   void run_seededFaults_agreesWithTheReferenceModel() {
     Set<Outcome> outcomes = ConcurrentHashMap.newKeySet();
+    LongAdder transferCount = new LongAdder();
+    LongAdder chargebackCount = new LongAdder();
     LongAdder readCount = new LongAdder();
     LongAdder snapshotCount = new LongAdder();
 
@@ -32,6 +34,13 @@ class LedgerSimulationTest {
                     "seed " + seed + " failed: " + failure.getMessage(), failure);
               }
               outcomes.addAll(simulation.cluster.seenOutcomes);
+              simulation
+                  .cluster
+                  .model
+                  .listTransfers()
+                  .forEach(
+                      transfer ->
+                          (transfer.sale() == null ? transferCount : chargebackCount).increment());
               readCount.add(simulation.readers.checkedReadCount);
               snapshotCount.add(simulation.readers.checkedSnapshotCount);
             });
@@ -44,6 +53,8 @@ class LedgerSimulationTest {
       assertThat(outcomes).hasSize(Outcome.values().length - 1).doesNotContain(Outcome.TAMPERED);
       assertThat(readCount.sum()).isGreaterThan(10 * SEED_COUNT);
       assertThat(snapshotCount.sum()).isGreaterThan(SEED_COUNT);
+      assertThat(transferCount.sum()).isGreaterThan(SEED_COUNT);
+      assertThat(chargebackCount.sum()).isGreaterThan(SEED_COUNT);
     }
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.Set;
 import java.util.function.IntFunction;
 import org.offpay.ledger.api.AllowanceTerms;
 import org.offpay.ledger.api.Decision;
+import org.offpay.ledger.api.command.TransferInstruction;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.PaymentLayout;
 import org.offpay.protocol.WalletId;
@@ -28,6 +30,8 @@ final class ReferenceModel {
 
   private final List<ModelAllowance> allowances = new ArrayList<>();
   private final Map<WalletId, Long> retiredSerials = new HashMap<>();
+  private final Map<Map.Entry<WalletId, String>, TransferInstruction> transfers = new HashMap<>();
+  private final Map<ByteBuffer, Long> refundTotals = new HashMap<>();
   private final Set<Integer> shardsWithUnloading = new HashSet<>();
 
   record Movement(int shard, WalletId wallet, long balanceChange, long escrowChange) {}
@@ -90,6 +94,34 @@ final class ReferenceModel {
   void changeBalance(int shard, WalletId wallet, long amount) {
     movements.add(new Movement(shard, wallet, amount, 0));
     assertThat(getMoney(wallet).balance()).as("balance of %s", wallet).isNotNegative();
+  }
+
+  /**
+   * Returns whether {@code instruction} is new. A repetition must have the first one's arguments.
+   */
+  boolean transferOnce(WalletId wallet, TransferInstruction instruction) {
+    TransferInstruction first =
+        transfers.putIfAbsent(Map.entry(wallet, instruction.externalReference()), instruction);
+    if (first != null) {
+      assertThat(instruction)
+          .usingRecursiveComparison()
+          .ignoringFields("attribution")
+          .isEqualTo(first);
+      return false;
+    }
+    changeBalance(wallet.shard(), wallet, -instruction.amount());
+    changeBalance(wallet.shard(), instruction.recipient(), instruction.amount());
+    return true;
+  }
+
+  Collection<TransferInstruction> listTransfers() {
+    return transfers.values();
+  }
+
+  void countRefund(byte[] paymentId, long amount, long paymentAmount) {
+    assertThat(refundTotals.merge(ByteBuffer.wrap(paymentId), amount, Long::sum))
+        .as("the refunds and chargebacks of one payment")
+        .isLessThanOrEqualTo(paymentAmount);
   }
 
   void issue(AllowanceTerms terms) {

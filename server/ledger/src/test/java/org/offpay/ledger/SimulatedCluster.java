@@ -20,10 +20,12 @@ import org.offpay.ledger.api.Reply;
 import org.offpay.ledger.api.ShardCodec;
 import org.offpay.ledger.api.command.AcknowledgeTransfer;
 import org.offpay.ledger.api.command.ApplyTransfer;
+import org.offpay.ledger.api.command.ChargeBack;
 import org.offpay.ledger.api.command.Command;
 import org.offpay.ledger.api.command.Deposit;
 import org.offpay.ledger.api.command.EpochCommand;
 import org.offpay.ledger.api.command.Refund;
+import org.offpay.ledger.api.command.TransferFunds;
 import org.offpay.ledger.api.command.Withdraw;
 import org.offpay.ledger.api.query.Query;
 import org.offpay.protocol.Outcome;
@@ -148,7 +150,10 @@ final class SimulatedCluster {
     }
     boolean holdsExpiry = random.nextInt(4) == 0;
     SimulatedGroup group = groups.get(shard);
-    int formatVersion = 1 + random.nextInt(LogEntryEncoder.LATEST_FORMAT);
+    int formatVersion =
+        commands.stream()
+            .mapToInt(Command::getRequiredFormat)
+            .reduce(1 + random.nextInt(LogEntryEncoder.LATEST_FORMAT), Math::max);
     if (formatVersion >= EntryFormat.V3) {
       model.enableUnloading(shard);
     }
@@ -197,6 +202,16 @@ final class SimulatedCluster {
     } else if (command instanceof Refund refund) {
       model.changeBalance(shard, refund.wallet(), -refund.amount());
       model.changeBalance(shard, refund.payer(), refund.amount());
+      model.countRefund(refund.paymentId(), refund.amount(), refund.paymentAmount());
+    } else if (command instanceof TransferFunds transfer) {
+      model.transferOnce(transfer.wallet(), transfer.instruction());
+    } else if (command instanceof ChargeBack chargeback) {
+      if (model.transferOnce(chargeback.wallet(), chargeback.instruction())) {
+        model.countRefund(
+            chargeback.getSale().paymentId(),
+            chargeback.instruction().amount(),
+            chargeback.paymentAmount());
+      }
     } else if (result instanceof AllowanceTerms terms) {
       model.issue(terms);
     }

@@ -17,6 +17,8 @@ public record Transaction(
     WITHDRAWAL,
     ACTIVATION,
     BLOCK,
-    FREEZE
+    FREEZE,
+    TRANSFER,
+    CHARGEBACK
   }
 }

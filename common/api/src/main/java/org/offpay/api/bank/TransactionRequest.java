@@ -14,12 +14,7 @@ public record TransactionRequest(
     @JsonPropertyDescription("The idempotency key, unique within the wallet.")
         String externalReference) {
   public TransactionRequest {
-    if ((wallet == null) == (walletReference == null)) {
-      throw new IllegalArgumentException("exactly one of wallet and wallet_reference is required");
-    }
-    if (walletReference != null) {
-      Validation.checkReference("wallet_reference", walletReference);
-    }
+    Validation.checkWalletName("wallet", wallet, walletReference);
     Validation.checkAmount("amount", amount);
     Validation.checkReference("external_reference", externalReference);
   }

@@ -14,7 +14,10 @@ public record OpenWriteDetails(
     @JsonPropertyDescription("The payer, for a claim or a compensation.") @Nullable WalletId wallet,
     @JsonPropertyDescription("Instead of wallet, if that is not registered.")
         @Nullable String walletReference,
-    @JsonPropertyDescription("Of a refund or a compensation.") @Nullable WalletId recipient,
+    @JsonPropertyDescription("Of a refund, compensation, transfer or chargeback.")
+        @Nullable WalletId recipient,
+    @JsonPropertyDescription("Instead of recipient, if a transfer names it so.")
+        @Nullable String recipientReference,
     @JsonPropertyDescription(
             "The external reference, refund id, payment id, device or key version.")
         String reference,

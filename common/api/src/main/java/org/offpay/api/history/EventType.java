@@ -10,7 +10,8 @@ public enum EventType {
   /** A recorded rejection. It moves no money. */
   OVERSPEND(0, 0),
   REFUND(-1, 0),
-  COMPENSATION(-1, 0);
+  COMPENSATION(-1, 0),
+  TRANSFER(-1, 0);
 
   final int balanceSign;
   final int escrowSign;

@@ -1,5 +1,6 @@
 package org.offpay.api.history;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonPropertyDescription;
 import org.jspecify.annotations.Nullable;
 import org.offpay.protocol.Allowance;
@@ -15,7 +16,7 @@ public record LedgerEvent(
     EventType type,
     WalletId wallet,
     @JsonPropertyDescription("An overspend above 2^53 - 1 is shown as that value.") long amount,
-    @JsonPropertyDescription("The wallet credited by a payment, refund or compensation.")
+    @JsonPropertyDescription("The wallet credited by a payment, refund, compensation or transfer.")
         @Nullable WalletId recipient,
     @JsonPropertyDescription(
             "The external reference, allowance id or payment id, according to the type.")
@@ -23,7 +24,45 @@ public record LedgerEvent(
     @JsonPropertyDescription("For a payment or an overspend.")
         @Nullable SignedPayment signedPayment,
     @JsonPropertyDescription("For an allowance.") @Nullable Allowance allowance,
-    @JsonPropertyDescription("For a refund that has an id.") @Nullable RefundDetails refund) {
+    @JsonPropertyDescription("For a refund that has an id.") @Nullable RefundDetails refund,
+    @JsonPropertyDescription("For a transfer or a chargeback.")
+        @Nullable BankInstruction instruction) {
+  @JsonCreator
+  public LedgerEvent {}
+
+  /** Creates an event without an instruction. */
+  public LedgerEvent(
+      int shard,
+      long position,
+      long timeMillis,
+      EventType type,
+      WalletId wallet,
+      long amount,
+      @Nullable WalletId recipient,
+      String reference,
+      @Nullable SignedPayment signedPayment,
+      @Nullable Allowance allowance,
+      @Nullable RefundDetails refund) {
+    this(
+        shard,
+        position,
+        timeMillis,
+        type,
+        wallet,
+        amount,
+        recipient,
+        reference,
+        signedPayment,
+        allowance,
+        refund,
+        null);
+  }
+
+  /** Returns the external reference of a refund that the bank started, and otherwise null. */
+  public @Nullable String findChargebackReference() {
+    return instruction == null ? null : instruction.chargebackReference();
+  }
+
   /** Returns what this event added to the balance of {@code subject}; negative for a debit. */
   public long computeBalanceChange(WalletId subject) {
     return (subject.equals(wallet) ? type.balanceSign * amount : 0)

@@ -8,7 +8,8 @@ import org.offpay.protocol.RequestId;
 /** A refund's id and device, and the sale that it belongs to. */
 public record RefundDetails(
     RefundId refundId,
-    @JsonPropertyDescription("The device that signed the refund.") DeviceId deviceId,
+    @JsonPropertyDescription("The device that signed the refund; zeros for a chargeback.")
+        DeviceId deviceId,
     long serial,
     RequestId requestId,
     long createdAtMillis) {}

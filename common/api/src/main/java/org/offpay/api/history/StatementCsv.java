@@ -12,7 +12,7 @@ import org.offpay.api.Currency;
 public final class StatementCsv {
   public static final String HEADER =
       "time,type,currency,amount,balance_change,escrow_change,counterparty,reference,serial,"
-          + "counterparty_name,time_of_sale,device,refund_id"
+          + "counterparty_name,time_of_sale,device,refund_id,narrative,chargeback_reference"
           + CsvText.LINE_END;
 
   private StatementCsv() {}
@@ -36,7 +36,9 @@ public final class StatementCsv {
               formatText(entry.counterpartyName()),
               formatTime(entry.createdAtMillis()),
               formatText(entry.deviceName()),
-              Objects.toString(entry.refundId(), "")));
+              Objects.toString(entry.refundId(), ""),
+              formatText(entry.narrative()),
+              formatText(entry.chargebackReference())));
       rows.append(CsvText.LINE_END);
     }
     return rows.toString();

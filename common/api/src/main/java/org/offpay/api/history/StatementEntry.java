@@ -12,7 +12,9 @@ import org.offpay.protocol.WalletId;
 /** A ledger event as one wallet sees it. All changes sum to the wallet's balance and escrow. */
 public record StatementEntry(
     long timeMillis,
-    EventType type,
+    @JsonPropertyDescription(
+            "A wallet sees a transfer as a deposit or withdrawal with a counterparty.")
+        EventType type,
     long amount,
     long balanceChange,
     long escrowChange,
@@ -35,11 +37,24 @@ public record StatementEntry(
     @JsonPropertyDescription("Absent for the primary key.") @Nullable String deviceName,
     @JsonPropertyDescription(
             "Of a payment, or of a claim that was paid. Only with signed_payments=true.")
-        @Nullable SignedPayment signedPayment) {
+        @Nullable SignedPayment signedPayment,
+    @JsonPropertyDescription("Of a transfer or a chargeback.") @Nullable String narrative,
+    @JsonPropertyDescription("Marks a refund as a chargeback, and is its external reference.")
+        @Nullable String chargebackReference,
+    @JsonPropertyDescription("Who in the bank caused the entry. Wallets do not see it.")
+        @Nullable String actor,
+    @JsonPropertyDescription("The actor's reason. Wallets do not see it.")
+        @Nullable String reason) {
 
-  /** Returns the entry without the names and the device, which {@code event} does not hold. */
+  /**
+   * Returns the entry for the wallet's phone, without the names and the device, which {@code event}
+   * does not hold.
+   */
   public static StatementEntry of(WalletId wallet, LedgerEvent event) {
-    return of(wallet, event, new Annotations(null, null, null, event.signedPayment()));
+    return of(
+        wallet,
+        event,
+        new Annotations(null, null, null, event.signedPayment(), /* isForBank= */ false));
   }
 
   public static StatementEntry of(WalletId wallet, LedgerEvent event, Annotations annotations) {
@@ -53,13 +68,19 @@ public record StatementEntry(
       requestId = signedPayment.payment().requestId();
       createdAtMillis = Validation.clampInteger(signedPayment.payment().createdAtMillis());
     } else if (refund != null) {
-      serial = refund.serial();
+      // After a restore, a phone repeats as its own each refund whose serial it has seen.
+      serial =
+          event.findChargebackReference() == null || annotations.isForBank()
+              ? refund.serial()
+              : null;
       requestId = refund.requestId();
       createdAtMillis = refund.createdAtMillis();
     }
+    BankInstruction instruction = event.instruction();
+    BankInstruction disclosed = annotations.isForBank() ? instruction : null;
     return new StatementEntry(
         event.timeMillis(),
-        event.type(),
+        annotations.isForBank() ? event.type() : getTypeForPhone(wallet, event),
         event.amount(),
         event.computeBalanceChange(wallet),
         event.computeEscrowChange(wallet),
@@ -72,7 +93,19 @@ public record StatementEntry(
         annotations.counterpartyName(),
         annotations.deviceId(),
         annotations.deviceName(),
-        annotations.signedPayment());
+        annotations.signedPayment(),
+        instruction == null ? null : instruction.narrative(),
+        event.findChargebackReference(),
+        disclosed == null ? null : disclosed.actor(),
+        disclosed == null ? null : disclosed.reason());
+  }
+
+  /** Phones before release 0.8.0 refuse a page with a type that they do not know. */
+  private static EventType getTypeForPhone(WalletId wallet, LedgerEvent event) {
+    if (event.type() != EventType.TRANSFER) {
+      return event.type();
+    }
+    return wallet.equals(event.wallet()) ? EventType.WITHDRAWAL : EventType.DEPOSIT;
   }
 
   /** The fields of an entry that depend on its reader, or on rows outside the archive. */
@@ -80,5 +113,6 @@ public record StatementEntry(
       @Nullable String counterpartyName,
       @Nullable DeviceId deviceId,
       @Nullable String deviceName,
-      @Nullable SignedPayment signedPayment) {}
+      @Nullable SignedPayment signedPayment,
+      boolean isForBank) {}
 }

@@ -1,5 +1,7 @@
 package org.offpay.admin.bank;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,6 +32,8 @@ import org.offpay.api.history.StatementPage;
 import org.offpay.api.history.StatementQuery;
 import org.offpay.api.wallet.Consistency;
 import org.offpay.client.BankCalls;
+import org.offpay.protocol.Outcome;
+import org.offpay.protocol.Payment;
 import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.SignedPayment;
 import org.offpay.protocol.WalletId;
@@ -84,6 +88,29 @@ public final class PaymentSearch {
         "'"
             + Validation.abbreviate(text)
             + "' is not a payment: enter its id or at least the first 8 characters (0-9, a-f), or the payer's serial");
+  }
+
+  /** As {@link #findPayment}, for a payment that has settled or was paid as a claim. */
+  public Payment findPaidPayment(WalletId wallet, String text) throws IOException {
+    Match match = findPayment(wallet, text);
+    PaymentDetails details = match.details();
+    Optional<SignedPayment> paid =
+        details != null && details.outcome() == Outcome.SETTLED
+            ? Optional.of(details.signedPayment())
+            : readEntries(wallet, match.paymentId(), PaymentSearch::isPaidClaim).stream()
+                .filter(PaymentSearch::isPaidClaim)
+                .map(entry -> requireNonNull(entry.signedPayment()))
+                .findAny();
+    return paid.orElseThrow(
+            () ->
+                new ApiException(
+                    ErrorCode.PAYMENT_NOT_ELIGIBLE,
+                    "the bank has no record that payment " + match.paymentId() + " settled"))
+        .payment();
+  }
+
+  private static boolean isPaidClaim(StatementEntry entry) {
+    return entry.type() == EventType.COMPENSATION && entry.signedPayment() != null;
   }
 
   /** Returns the double spends and overspends of which the ledger keeps proof. */

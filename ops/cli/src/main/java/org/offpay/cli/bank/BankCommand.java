@@ -13,6 +13,8 @@ import picocli.CommandLine.Command;
       DeviceCommand.class,
       TransactionCommands.Deposit.class,
       TransactionCommands.Withdraw.class,
+      TransactionCommands.Transfer.class,
+      TransactionCommands.Chargeback.class,
       TransactionCommands.Find.class,
       ImportWalletsCommand.class,
       ImportDepositsCommand.class,

@@ -16,15 +16,14 @@ import picocli.CommandLine.Parameters;
 /** Shows one recorded payment. */
 @Command(name = "payment", description = "Look up a payment through its payer or its payee.")
 final class PaymentCommand extends BankApiCommand {
-  private static final Duration SEARCH_TIMEOUT = Duration.ofMinutes(10);
+  static final String PAYMENT_DESCRIPTION =
+      "The payment id, at least its first 8 digits, or the payer's serial.";
+  static final Duration SEARCH_TIMEOUT = Duration.ofMinutes(10);
 
   @Parameters(index = "0", paramLabel = "WALLET", description = BankSession.WALLET_DESCRIPTION)
   private String walletText;
 
-  @Parameters(
-      index = "1",
-      paramLabel = "PAYMENT",
-      description = "The payment id, at least its first 8 digits, or the payer's serial.")
+  @Parameters(index = "1", paramLabel = "PAYMENT", description = PAYMENT_DESCRIPTION)
   private String paymentText;
 
   @Mixin private OutputOption output;

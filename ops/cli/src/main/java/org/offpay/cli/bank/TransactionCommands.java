@@ -6,15 +6,21 @@ import java.time.OffsetDateTime;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.offpay.admin.bank.BankSession;
+import org.offpay.admin.bank.PaymentSearch;
+import org.offpay.api.ApiException;
 import org.offpay.api.ApiJson;
 import org.offpay.api.Currency;
+import org.offpay.api.ErrorCode;
 import org.offpay.api.bank.AccountStatus;
+import org.offpay.api.bank.ChargebackRequest;
 import org.offpay.api.bank.StatusChange;
 import org.offpay.api.bank.Transaction;
 import org.offpay.api.bank.TransactionRequest;
+import org.offpay.api.bank.TransferRequest;
 import org.offpay.cli.common.DebitCall;
 import org.offpay.cli.common.OutputOption;
 import org.offpay.client.BankCalls;
+import org.offpay.protocol.Payment;
 import org.offpay.protocol.WalletId;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -47,7 +53,104 @@ final class TransactionCommands {
     }
   }
 
-  @Command(name = "transaction", description = "Look up a deposit or withdrawal by its reference.")
+  @Command(name = "transfer", description = "Move money from WALLET's balance to RECIPIENT's.")
+  static final class Transfer extends TransactionCommand {
+    @Parameters(index = "1", paramLabel = "RECIPIENT", description = BankSession.WALLET_DESCRIPTION)
+    private String recipientText;
+
+    @Parameters(index = "2", paramLabel = "AMOUNT", description = "In major units, such as 12.50.")
+    private String amount;
+
+    @Mixin private InstructionOptions options;
+
+    @Override
+    Transaction callBank(BankSession bank, WalletId wallet) throws IOException {
+      TransferRequest request =
+          TransferRequest.of(
+                  wallet,
+                  bank.resolveWallet(recipientText).wallet(),
+                  bank.requireConfirmedCurrency().parseAmount(amount),
+                  options.reference.value)
+              .withText(options.narrative, options.reason);
+      return DebitCall.executeDebit(
+          bank.formatAmount(request.amount()),
+          () -> bank.execute(BankCalls.transferFunds(request)));
+    }
+  }
+
+  @Command(
+      name = "chargeback",
+      description =
+          "Return a payment of which WALLET is the payer or the payee. It counts as a refund.")
+  static final class Chargeback extends TransactionCommand {
+    @Parameters(
+        index = "1",
+        paramLabel = "PAYMENT",
+        description = PaymentCommand.PAYMENT_DESCRIPTION)
+    private String paymentText;
+
+    @Parameters(
+        index = "2",
+        arity = "0..1",
+        paramLabel = "AMOUNT",
+        description = "In major units, such as 12.50 (default: the whole payment).")
+    private @Nullable String amountText;
+
+    @Mixin private InstructionOptions options;
+
+    @Override
+    Transaction callBank(BankSession bank, WalletId wallet) throws IOException {
+      Payment payment =
+          new PaymentSearch(bank, PaymentCommand.SEARCH_TIMEOUT)
+              .findPaidPayment(wallet, paymentText);
+      long amount =
+          amountText == null
+              ? payment.amount()
+              : bank.requireConfirmedCurrency().parseAmount(amountText);
+      ChargebackRequest request =
+          ChargebackRequest.of(payment, amount, options.reference.value)
+              .withText(options.narrative, options.reason);
+      try {
+        return DebitCall.executeDebit(
+            bank.formatAmount(amount), () -> bank.execute(BankCalls.chargeBack(request)));
+      } catch (ApiException refusal) {
+        if (!refusal.hasCode(ErrorCode.LIMIT_EXCEEDED)) {
+          throw refusal;
+        }
+        throw new ApiException(
+            ErrorCode.LIMIT_EXCEEDED,
+            "%s exceeds what the payment's refunds and chargebacks have left of its %s"
+                .formatted(bank.formatAmount(amount), bank.formatAmount(payment.amount())));
+      }
+    }
+  }
+
+  static final class ReferenceOption {
+    @Option(
+        names = "--reference",
+        required = true,
+        paramLabel = "REFERENCE",
+        description =
+            "Identifies the transaction, so a repeat gets the first answer, even a refusal.")
+    private String value;
+  }
+
+  static final class InstructionOptions {
+    @Mixin private ReferenceOption reference;
+
+    @Option(
+        names = "--narrative",
+        paramLabel = "TEXT",
+        description = "For both wallets' statements.")
+    private @Nullable String narrative;
+
+    @Option(names = "--reason", paramLabel = "TEXT", description = "For the bank's own records.")
+    private @Nullable String reason;
+  }
+
+  @Command(
+      name = "transaction",
+      description = "Look up a deposit, withdrawal, transfer or chargeback by its reference.")
   static final class Find extends TransactionCommand {
     @Parameters(index = "1", paramLabel = "REFERENCE", description = "The transaction's reference.")
     private String reference;
@@ -60,7 +163,7 @@ final class TransactionCommands {
 
   @Command(
       name = "freeze",
-      description = "Stop a wallet's new allowances, withdrawals and refunds.")
+      description = "Stop a wallet's new allowances, withdrawals, transfers and refunds.")
   static final class Freeze extends StatusCommand {
     Freeze() {
       super(AccountStatus.FROZEN);
@@ -101,16 +204,10 @@ final class TransactionCommands {
     @Parameters(index = "1", paramLabel = "AMOUNT", description = "In major units, such as 12.50.")
     private String amount;
 
-    @Option(
-        names = "--reference",
-        required = true,
-        paramLabel = "REFERENCE",
-        description =
-            "Identifies the transaction, so a repeat gets the first answer, even a refusal.")
-    private String reference;
+    @Mixin private ReferenceOption reference;
 
     TransactionRequest createRequest(WalletId wallet, Currency currency) {
-      return TransactionRequest.of(wallet, currency.parseAmount(amount), reference);
+      return TransactionRequest.of(wallet, currency.parseAmount(amount), reference.value);
     }
   }
 

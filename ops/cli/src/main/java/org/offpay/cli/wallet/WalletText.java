@@ -114,14 +114,14 @@ record WalletText(Currency currency) {
     for (StatementEntry entry : entries) {
       table.addRow(
           formatTime(entry.timeMillis()),
-          ApiJson.formatEnum(entry.type()),
+          entry.chargebackReference() == null ? ApiJson.formatEnum(entry.type()) : "chargeback",
           currency.formatAmount(entry.balanceChange()),
           currency.formatAmount(entry.escrowChange()),
           DisplayNames.sanitize(
               Objects.toString(
                   entry.counterpartyName(), Objects.toString(entry.counterparty(), ""))),
           Objects.toString(entry.deviceName(), ""),
-          entry.reference());
+          entry.reference() + (entry.narrative() == null ? "" : " (" + entry.narrative() + ")"));
     }
     return table.toString();
   }

@@ -27,16 +27,21 @@ import org.offpay.protocol.crypto.SignatureWithHint;
 import org.offpay.protocol.request.HttpCall;
 import org.offpay.protocol.request.WalletAuthorization;
 
-/** A request to one endpoint, with its declared parameters. */
+/**
+ * A request to one endpoint, with its declared parameters.
+ *
+ * @param actor the name in the client's certificate; empty on the public listener
+ */
 record ApiRequest<Q>(
     Endpoint<Q, ?> endpoint,
+    String actor,
     HttpCall call,
     Map<String, String> parameters,
     @Nullable String authorization,
     ParityHint signatureHint) {
   private static final long DEFAULT_LIMIT = 100;
 
-  static <Q> ApiRequest<Q> read(Endpoint<Q, ?> endpoint, ServerRequest request) {
+  static <Q> ApiRequest<Q> read(Endpoint<Q, ?> endpoint, String actor, ServerRequest request) {
     Map<String, String> parameters = new HashMap<>(request.getPathParameters());
     for (Map.Entry<String, List<String>> entry : request.parseQuery().entrySet()) {
       String name = entry.getKey();
@@ -55,6 +60,7 @@ record ApiRequest<Q>(
     HttpCall call = new HttpCall(request.getMethod(), request.getTarget(), request.takeBody());
     return new ApiRequest<>(
         endpoint,
+        actor,
         call,
         parameters,
         request.getHeader(HttpHeaderNames.AUTHORIZATION),

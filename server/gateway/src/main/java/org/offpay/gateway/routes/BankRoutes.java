@@ -10,6 +10,7 @@ import org.offpay.api.bank.EnrolmentCodeRequest;
 import org.offpay.api.bank.EnrolmentCodeResults;
 import org.offpay.api.bank.LookupResults;
 import org.offpay.api.bank.RegistrationResults;
+import org.offpay.api.bank.TransferResults;
 import org.offpay.api.bank.WithdrawalResults;
 import org.offpay.api.fraud.PaymentRole;
 import org.offpay.api.history.StatementPage;
@@ -22,6 +23,7 @@ import org.offpay.banking.LedgerSnapshots;
 import org.offpay.banking.OpenWriteService;
 import org.offpay.banking.Payments;
 import org.offpay.banking.Transactions;
+import org.offpay.banking.TransferService;
 import org.offpay.banking.WalletDevices;
 import org.offpay.banking.WalletService;
 
@@ -32,6 +34,7 @@ final class BankRoutes {
   static void addRoutes(RouteTable routes, BankOperations bank) {
     addWalletRoutes(routes, bank.wallets(), bank.enrolments(), bank.batches());
     addTransactionRoutes(routes, bank.transactions(), bank.batches());
+    addTransferRoutes(routes, bank.transfers(), bank.batches());
     addDeviceRoutes(routes, bank.devices());
     addHistoryRoutes(routes, bank);
     addSnapshotRoutes(routes, bank.snapshots());
@@ -143,6 +146,24 @@ final class BankRoutes {
         request ->
             transactions.findTransaction(
                 request.getWallet(), request.requireParameter(Parameter.EXTERNAL_REFERENCE)));
+  }
+
+  private static void addTransferRoutes(
+      RouteTable routes, TransferService transfers, BatchPacer pacer) {
+    routes.addRoute(
+        BankEndpoints.TRANSFER,
+        request -> transfers.transferFunds(request.parseBody(), request.actor()));
+    routes.addRoute(
+        BankEndpoints.TRANSFER_BATCH,
+        request ->
+            ErrorMapping.executeBatch(
+                    pacer,
+                    request.parseBody().transfers(),
+                    item -> transfers.transferFunds(item, request.actor()))
+                .thenApply(TransferResults::new));
+    routes.addRoute(
+        BankEndpoints.CHARGE_BACK,
+        request -> transfers.chargeBack(request.parseBody(), request.actor()));
   }
 
   private static void addHistoryRoutes(RouteTable routes, BankOperations bank) {

@@ -31,6 +31,10 @@ final class EndpointHandler<Q> implements RequestHandler {
   private final Function<Set<BigInteger>, CompletableFuture<?>> callerCheck;
   private final boolean isPaged;
 
+  private record Caller(String name, Set<BigInteger> revocationNumbers) {
+    static final Caller ANONYMOUS = new Caller("", Set.of());
+  }
+
   EndpointHandler(
       Endpoint<Q, ?> endpoint,
       BiFunction<ApiRequest<Q>, Executor, CompletableFuture<ServerResponse>> operation,
@@ -70,26 +74,29 @@ final class EndpointHandler<Q> implements RequestHandler {
 
   @Override
   public void handleRequest(ServerRequest serverRequest) {
-    ApiRequest<Q> request = ApiRequest.read(endpoint, serverRequest);
+    Caller caller = identifyCaller(serverRequest);
+    ApiRequest<Q> request = ApiRequest.read(endpoint, caller.name(), serverRequest);
     if (isPaged) {
       serverRequest.reserveBytes(ByteBudget.estimatePageBytes(request.getLimit()));
     }
     callerCheck
-        .apply(getRevocationNumbers(serverRequest))
+        .apply(caller.revocationNumbers())
         .thenCompose(unused -> operation.apply(request, serverRequest.getEventLoop()))
         .exceptionally(error -> ServerResponse.ofProblem(ErrorMapping.toProblem(error)))
         .thenAccept(serverRequest::sendResponse);
   }
 
-  private Set<BigInteger> getRevocationNumbers(ServerRequest request) {
+  private Caller identifyCaller(ServerRequest request) {
     if (!endpoint.access().isBankListener()) {
-      return Set.of();
+      return Caller.ANONYMOUS;
     }
     try {
       X509Certificate certificate =
           (X509Certificate) request.getTlsSession().getPeerCertificates()[0];
-      return TlsCredentials.getRevocationNumbers(
-          certificate.getSerialNumber(), Identity.fromCertificate(certificate));
+      Identity identity = Identity.fromCertificate(certificate);
+      return new Caller(
+          identity.name(),
+          TlsCredentials.getRevocationNumbers(certificate.getSerialNumber(), identity));
     } catch (SSLException | CertificateException e) {
       throw new ApiException(ErrorCode.UNAUTHENTICATED, "client certificate: " + e.getMessage());
     }

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
+import java.lang.reflect.Constructor;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -50,11 +51,10 @@ class RouteTableTest {
   }
 
   @Test
-  void listRoutes_bothListeners_matchOpenApiDocument() throws IOException {
+  void listRoutes_bothListeners_matchOpenApiDocument() throws Exception {
+    Constructor<?> constructor = BankOperations.class.getConstructors()[0];
     BankOperations uncalled =
-        new BankOperations(
-            null, null, null, null, null, null, null, null, null, null, null, null, null, null,
-            null, null, null, null, null, null);
+        (BankOperations) constructor.newInstance(new Object[constructor.getParameterCount()]);
     PublicRoutes.addRoutes(routes, uncalled, null);
     BankRoutes.addRoutes(routes, uncalled);
     routes.addDocumentRoute(Runnable::run);

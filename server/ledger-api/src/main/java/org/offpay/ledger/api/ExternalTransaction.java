@@ -12,6 +12,8 @@ public record ExternalTransaction(Kind kind, long amount, long timeMillis, boole
     WITHDRAWAL,
     ACTIVATION,
     BLOCK,
-    FREEZE
+    FREEZE,
+    TRANSFER,
+    CHARGEBACK
   }
 }

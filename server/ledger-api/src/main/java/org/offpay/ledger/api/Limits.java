@@ -19,6 +19,10 @@ public final class Limits {
   public static final int MAX_SERIAL_COUNT = Allowance.MAX_SERIAL_COUNT;
   public static final int MAX_LIVE_ALLOWANCES_PER_WALLET = 1024;
   public static final int MAX_TEXT_BYTES = 128;
+
+  /** Room for 140 characters of any script. */
+  public static final int MAX_FREE_TEXT_BYTES = 560;
+
   public static final int MAX_PAGE_SIZE = 10_000;
   public static final int MAX_DOCUMENT_BYTES = 1 << 20;
 
@@ -69,17 +73,23 @@ public final class Limits {
 
   /** Requires 1 to {@link #MAX_TEXT_BYTES} bytes of well-formed UTF-8. */
   public static void requireText(String name, String value) {
+    requireText(name, value, 1, MAX_TEXT_BYTES);
+  }
+
+  private static void requireText(String name, String value, int minByteCount, int maxByteCount) {
     byte[] encoded = requirePresent(name, value).getBytes(StandardCharsets.UTF_8);
-    if (encoded.length == 0
-        || encoded.length > MAX_TEXT_BYTES
+    if (encoded.length < minByteCount
+        || encoded.length > maxByteCount
         || !new String(encoded, StandardCharsets.UTF_8).equals(value)) {
       throw createRefusal(
-          name
-              + " must be 1 to "
-              + MAX_TEXT_BYTES
-              + " bytes of well-formed UTF-8; its length is "
-              + encoded.length);
+          "%s must be %d to %d bytes of well-formed UTF-8; its length is %d"
+              .formatted(name, minByteCount, maxByteCount, encoded.length));
     }
+  }
+
+  /** Requires 0 to {@link #MAX_FREE_TEXT_BYTES} bytes of well-formed UTF-8. */
+  public static void requireFreeText(String name, String value) {
+    requireText(name, value, 0, MAX_FREE_TEXT_BYTES);
   }
 
   private static RefusalException createRefusal(String detail) {

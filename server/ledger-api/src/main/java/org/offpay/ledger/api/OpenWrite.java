@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 import org.offpay.ledger.api.command.RefundInstruction;
+import org.offpay.ledger.api.command.TransferInstruction;
 import org.offpay.protocol.OpenWriteType;
 import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.WalletId;
@@ -17,8 +18,8 @@ import org.offpay.protocol.crypto.Sha256;
  *     walletReference}
  * @param reference with the kind and the wallet, the write's idempotency key
  * @param details what else it takes to send the write again: nothing for a transaction, except the
- *     time of a {@code SetOrderedStatus}; the instruction of a refund; the signed payment of a
- *     compensation; and otherwise the encoded command
+ *     time of a {@code SetOrderedStatus}; the instruction of a refund, transfer or chargeback; the
+ *     signed payment of a compensation; and otherwise the encoded command
  */
 public record OpenWrite(
     OpenWriteType kind,
@@ -56,6 +57,19 @@ public record OpenWrite(
         reference,
         amount,
         new byte[0]);
+  }
+
+  public static OpenWrite ofTransfer(
+      @Nullable WalletId wallet,
+      @Nullable String walletReference,
+      TransferInstruction instruction) {
+    return new OpenWrite(
+        OpenWriteType.valueOf(instruction.getKind().name()),
+        wallet,
+        walletReference,
+        instruction.externalReference(),
+        instruction.amount(),
+        Cbor.encode(instruction));
   }
 
   public static OpenWrite ofRefund(RefundInstruction refund) {

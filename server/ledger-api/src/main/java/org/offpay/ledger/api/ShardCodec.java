@@ -9,6 +9,7 @@ import org.offpay.ledger.api.command.AddOpenWrite;
 import org.offpay.ledger.api.command.AdvanceClock;
 import org.offpay.ledger.api.command.AdvanceExpiry;
 import org.offpay.ledger.api.command.ApplyTransfer;
+import org.offpay.ledger.api.command.ChargeBack;
 import org.offpay.ledger.api.command.CloseCompensation;
 import org.offpay.ledger.api.command.CloseOpenWrite;
 import org.offpay.ledger.api.command.Compensate;
@@ -52,6 +53,7 @@ import org.offpay.ledger.api.command.SetOrderedStatus;
 import org.offpay.ledger.api.command.SetShardCount;
 import org.offpay.ledger.api.command.SetSilentGateways;
 import org.offpay.ledger.api.command.SetWalletStatus;
+import org.offpay.ledger.api.command.TransferFunds;
 import org.offpay.ledger.api.command.Withdraw;
 import org.offpay.ledger.api.query.CheckClaim;
 import org.offpay.ledger.api.query.CheckNoEarlyWrites;
@@ -83,6 +85,7 @@ import org.offpay.ledger.api.query.ReadNames;
 import org.offpay.ledger.api.query.ReadNoEarlyWritesMark;
 import org.offpay.ledger.api.query.ReadPaymentCounts;
 import org.offpay.ledger.api.query.ReadPendingCredits;
+import org.offpay.ledger.api.query.ReadRecipient;
 import org.offpay.ledger.api.query.ReadRestoreStatus;
 import org.offpay.ledger.api.query.ReadShard;
 import org.offpay.ledger.api.query.ReadSnapshotCredits;
@@ -201,7 +204,11 @@ public final class ShardCodec {
           CheckRegistration.class,
           SetExpiryMargin.class,
           ControlExpiry.class,
-          ReadExpiry.class);
+          ReadExpiry.class,
+          TransferFunds.class,
+          ChargeBack.class,
+          RecordRefusal.OfTransfer.class,
+          ReadRecipient.class);
 
   private static final ClassValue<Class<?>> RESULT_TYPES =
       new ClassValue<>() {

@@ -15,6 +15,7 @@ import org.offpay.api.PublicEndpoints;
 import org.offpay.api.Validation;
 import org.offpay.api.bank.AccountStatus;
 import org.offpay.api.bank.BatchItem;
+import org.offpay.api.bank.ChargebackRequest;
 import org.offpay.api.bank.DeviceRegistration;
 import org.offpay.api.bank.KeyReplacement;
 import org.offpay.api.bank.Lookup;
@@ -22,6 +23,7 @@ import org.offpay.api.bank.LookupResult;
 import org.offpay.api.bank.Registration;
 import org.offpay.api.bank.StatusChange;
 import org.offpay.api.bank.TransactionRequest;
+import org.offpay.api.bank.TransferRequest;
 import org.offpay.api.bank.WalletDetails;
 import org.offpay.api.claim.Claim;
 import org.offpay.api.claim.ClaimRequest;
@@ -133,6 +135,15 @@ record EndpointExamples(
       case "withdrawBatch" ->
           BankCalls.withdrawBatch(
               List.of(transaction, TransactionRequest.of(wallet, 9_999, "excess")));
+      case "transfer" ->
+          BankCalls.transferFunds(
+              TransferRequest.of(wallet, payment.payer(), 5, "example").withText("Fee", "May"));
+      case "transferBatch" ->
+          BankCalls.transferBatch(
+              List.of(
+                  TransferRequest.of(wallet, payment.payer(), 5, "example"),
+                  TransferRequest.of(wallet, wallet, 5, "self")));
+      case "chargeBack" -> BankCalls.chargeBack(ChargebackRequest.of(payment, 10, "example"));
       case "findTransaction" -> BankCalls.findTransaction(wallet, "funding");
       case "listAllowances" -> BankCalls.listAllowances(payment.payer(), 0);
       case "getPayment" -> BankCalls.getPayment(payment.payer(), payment.serial());

@@ -24,9 +24,11 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.offpay.admin.provision.ClusterProvisioner;
 import org.offpay.api.ErrorCode;
+import org.offpay.api.bank.ChargebackRequest;
 import org.offpay.api.bank.DeviceRegistration;
 import org.offpay.api.bank.Registration;
 import org.offpay.api.bank.TransactionRequest;
+import org.offpay.api.bank.TransferRequest;
 import org.offpay.api.wallet.AllowanceRequest;
 import org.offpay.api.wallet.Consistency;
 import org.offpay.api.wallet.Decline;
@@ -114,6 +116,27 @@ class PhoneLibraryTest {
     assertThat(readBalance(shop)).isEqualTo(1_900);
     assertThat(readBalance(buyer)).isEqualTo(DEPOSIT_AMOUNT - 4_000);
     assertThat(buyer.getWallet().listPayments(1, 1).get(0).payeeName()).isEqualTo(shopName);
+  }
+
+  @Test
+  void synchronize_afterAChargebackAndATransfer_countsOnlyTheChargebackAsARefund()
+      throws IOException {
+    OffpayPhone shop = createSeller();
+    OffpayPhone buyer = createBuyer(5_000);
+    Payment sale = sellFor(shop, buyer, 1_000).payment();
+    synchronizeInOrder(buyer, shop);
+
+    cluster.callBank(BankCalls.chargeBack(ChargebackRequest.of(sale, 300, "dispute")));
+    cluster.callBank(
+        BankCalls.transferFunds(
+            TransferRequest.of(sale.payee().wallet(), sale.payer(), 50, "goodwill")));
+    synchronizeInOrder(buyer, shop);
+
+    assertThat(
+            List.of(
+                shop.getWallet().getSummary().received(), buyer.getWallet().getSummary().sent()))
+        .containsOnly(new Totals(0, 1_000, 0, 0, 300, 0));
+    assertThat(readBalance(shop)).isEqualTo(650);
   }
 
   @Test

@@ -27,8 +27,10 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.offpay.admin.ServerId;
 import org.offpay.api.bank.AccountStatus;
+import org.offpay.api.bank.ChargebackRequest;
 import org.offpay.api.bank.StatusChange;
 import org.offpay.api.bank.TransactionRequest;
+import org.offpay.api.bank.TransferRequest;
 import org.offpay.api.policy.Guarantee;
 import org.offpay.api.policy.VersionedPolicy;
 import org.offpay.api.snapshot.AuditResult;
@@ -87,6 +89,7 @@ class ConsoleTest {
     checkAudits();
     checkLookups(payments.get(7).body());
     checkRefund(payee, payments.get(7).body());
+    checkChargebackAndTransfer(payments.get(8).body());
     checkDoubleSpend(payer, doubleSpend.body(), payments.get(0).body());
     checkWrongInput(payments.get(7).body());
 
@@ -244,6 +247,26 @@ class ConsoleTest {
       assertThat(newTab.locator("[aria-label=Statement] tbody tr").first())
           .containsText(Pattern.compile("Refund sent\\s*wallet-"));
     }
+  }
+
+  private void checkChargebackAndTransfer(Payment payment) throws IOException {
+    ApiClient bank = test.getBank().getBankApi();
+    bank.execute(
+        BankCalls.chargeBack(
+            ChargebackRequest.of(payment, 1_00, "dispute-1").withText(null, "<b>not delivered")));
+    bank.execute(
+        BankCalls.transferFunds(
+            TransferRequest.of(payment.payer(), payment.payee().wallet(), 1_00, "goodwill")
+                .withText("Sorry", null)));
+
+    console.submitLookup(PAYEE_NAME, formatShortId(payment));
+    assertThat(console.getCard("Refunds and compensations"))
+        .containsText(
+            Pattern.compile("Chargeback dispute-1.*By operator: <b>not delivered", Pattern.DOTALL));
+    console.submitLookup(PAYEE_NAME, "");
+    assertThat(console.getCard("Statement"))
+        .containsText(
+            Pattern.compile("Transfer received.*goodwill.*Sorry.*Chargeback sent", Pattern.DOTALL));
   }
 
   private void checkDoubleSpend(SamplePayer payer, Payment rejected, Payment settled)

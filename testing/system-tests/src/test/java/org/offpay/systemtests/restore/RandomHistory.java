@@ -14,9 +14,11 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.offpay.api.ApiException;
 import org.offpay.api.bank.AccountStatus;
+import org.offpay.api.bank.ChargebackRequest;
 import org.offpay.api.bank.DeviceRegistration;
 import org.offpay.api.bank.KeyReplacement;
 import org.offpay.api.bank.TransactionRequest;
+import org.offpay.api.bank.TransferRequest;
 import org.offpay.api.wallet.AllowanceRequest;
 import org.offpay.api.wallet.RefundRequest;
 import org.offpay.client.BankCalls;
@@ -42,6 +44,8 @@ final class RandomHistory {
     REGISTER,
     DEPOSIT,
     WITHDRAW,
+    TRANSFER,
+    CHARGE_BACK,
     LOAD,
     UNLOAD,
     SELL,
@@ -145,6 +149,12 @@ final class RandomHistory {
       case WITHDRAW ->
           bank.executeRepeatable(
               BankCalls.withdrawFunds(createTransaction(customer, drawMostOfBalance(customer))));
+      case TRANSFER ->
+          bank.executeRepeatable(
+              BankCalls.transferFunds(createTransfer(customer, pickOther(customer))));
+      case CHARGE_BACK -> {
+        return !sales.isEmpty() && tryChargeback(pickItem(sales));
+      }
       case LOAD ->
           customer
               .owner()
@@ -239,6 +249,30 @@ final class RandomHistory {
         .refundPayment(
             RefundRequest.of(sale.payment(), random.nextLong(1, sale.payment().amount() / 2 + 2)));
     return true;
+  }
+
+  private boolean tryChargeback(Sale sale) throws IOException {
+    if (sale.phone().isRevoked()) {
+      return false;
+    }
+    sale.phone().synchronizeWallet();
+    bank.executeRepeatable(
+        BankCalls.chargeBack(
+            ChargebackRequest.of(
+                sale.payment(),
+                random.nextLong(1, sale.payment().amount() / 2 + 2),
+                createName())));
+    // A phone that has seen the chargeback must not repeat it as its own refund.
+    sale.phone().synchronizeWallet();
+    return true;
+  }
+
+  private TransferRequest createTransfer(Customer sender, Customer recipient) throws IOException {
+    long amount = drawMostOfBalance(sender);
+    return random.nextBoolean()
+        ? TransferRequest.of(sender.id(), recipient.id(), amount, createName())
+        : new TransferRequest(
+            null, sender.name(), null, recipient.name(), amount, createName(), null, null);
   }
 
   private boolean tryDecline(Customer payer, Customer seller) throws IOException {

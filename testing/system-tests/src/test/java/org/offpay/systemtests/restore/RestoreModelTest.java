@@ -39,6 +39,7 @@ import org.offpay.api.policy.AllowanceLimits;
 import org.offpay.api.policy.Guarantee;
 import org.offpay.api.policy.VersionedPolicy;
 import org.offpay.api.wallet.AllowancePage.AllowanceUsage;
+import org.offpay.api.wallet.Consistency;
 import org.offpay.client.ApiCall;
 import org.offpay.client.BankCalls;
 import org.offpay.io.FileIo;
@@ -345,7 +346,8 @@ class RestoreModelTest {
     for (OpenWriteDetails write : listOpenWrites()) {
       switch (write.type()) {
         case WITHDRAWAL, ADVANCE -> totals.merge(write.wallet(), -write.amount(), Long::sum);
-        case REFUND -> moveAmount(totals, write.wallet(), write.recipient(), write.amount());
+        case REFUND, CHARGEBACK, TRANSFER ->
+            moveAmount(totals, write.wallet(), findRecipient(write), write.amount());
         default -> throw new AssertionError("still open: " + write);
       }
     }
@@ -359,8 +361,15 @@ class RestoreModelTest {
         .isEmpty();
   }
 
+  private WalletId findRecipient(OpenWriteDetails write) throws IOException {
+    return write.recipient() != null
+        ? write.recipient()
+        : bank.executeOnce(BankCalls.findWallet(write.recipientReference(), Consistency.STRONG))
+            .wallet();
+  }
+
   private void assertIsRefundAfterRetirement(OpenWriteDetails write) {
-    assertThat(write.type()).as("%s", write).isEqualTo(OpenWriteType.REFUND);
+    assertThat(write.type()).as("%s", write).isIn(OpenWriteType.REFUND, OpenWriteType.CHARGEBACK);
     assertThat(write.cause()).contains("no record");
   }
 

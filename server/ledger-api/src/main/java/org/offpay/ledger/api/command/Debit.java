@@ -11,6 +11,8 @@ import org.offpay.protocol.WalletId;
  */
 public sealed interface Debit<R> extends Command<R>
     permits Withdraw,
+        TransferFunds,
+        ChargeBack,
         Compensate,
         CompensateClaim,
         WalletDebit,

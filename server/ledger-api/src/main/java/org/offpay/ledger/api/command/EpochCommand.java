@@ -7,6 +7,6 @@ package org.offpay.ledger.api.command;
  * @param <R> the type of its result
  */
 public sealed interface EpochCommand<R> extends Command<R>
-    permits CutSnapshot, ApplyTransfer, AcknowledgeTransfer {
+    permits CutSnapshot, ApplyTransfer, AcknowledgeTransfer, TransferFunds {
   long epoch();
 }

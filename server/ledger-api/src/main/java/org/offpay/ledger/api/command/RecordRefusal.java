@@ -37,6 +37,21 @@ public sealed interface RecordRefusal<R> extends Command<R> {
     }
   }
 
+  /** Refuses a {@link TransferFunds} or {@link ChargeBack}. */
+  record OfTransfer(WalletId wallet, TransferInstruction instruction, Reply.Refusal refusal)
+      implements RecordRefusal<ExternalTransaction> {
+    public OfTransfer {
+      Limits.requirePresent("wallet", wallet);
+      Limits.requirePresent("instruction", instruction);
+      Limits.requirePresent("refusal", refusal);
+    }
+
+    @Override
+    public int getRequiredFormat() {
+      return EntryFormat.V6;
+    }
+  }
+
   /** Refuses an {@link IssueAllowance}. */
   record OfAllowance(WalletId wallet, VerifiedAuthorization authorization, Reply.Refusal refusal)
       implements RecordRefusal<AllowanceTerms> {

@@ -39,7 +39,8 @@ public final class FeedCodec {
           FeedEvent.AllowanceIssued.class,
           FeedEvent.EscrowReleased.class,
           FeedEvent.Refunded.class,
-          FeedEvent.Compensated.class);
+          FeedEvent.Compensated.class,
+          FeedEvent.Transferred.class);
 
   private FeedCodec() {}
 
@@ -105,6 +106,24 @@ public final class FeedCodec {
         ? Cbor.decode(
             Arrays.copyOfRange(record, REFUND_ORIGIN_OFFSET, RECORD_LENGTH), RefundOrigin.class)
         : null;
+  }
+
+  /** Returns whether the type of {@code record} can have an {@link EventNote}. */
+  public static boolean mayHaveNote(byte[] record) {
+    Class<?> type = EVENT_TYPES.get(record[0]);
+    return type == FeedEvent.Refunded.class || type == FeedEvent.Transferred.class;
+  }
+
+  /** Appends an encoded {@link EventNote}. Earlier releases ignore the bytes after a record. */
+  public static byte[] attachNote(byte[] record, byte[] note) {
+    return ByteBuffer.allocate(RECORD_LENGTH + note.length).put(record).put(note).array();
+  }
+
+  /** Returns null unless {@link #attachNote} wrote {@code record}. */
+  public static @Nullable EventNote findNote(byte[] record) {
+    return record.length == RECORD_LENGTH
+        ? null
+        : Cbor.decode(Arrays.copyOfRange(record, RECORD_LENGTH, record.length), EventNote.class);
   }
 
   /** Decodes a record. */

@@ -7,8 +7,8 @@ import org.offpay.protocol.PaymentLayout;
 import org.offpay.protocol.WalletId;
 
 /**
- * A money movement, recorded on the home shard of {@link #wallet()}. Transfers between shards are
- * not events: they only deliver the credits of events.
+ * A money movement, recorded on the home shard of {@link #wallet()}. Batches between shards are not
+ * events: they only deliver the credits of events.
  */
 public sealed interface FeedEvent {
   long timeMillis();
@@ -76,7 +76,7 @@ public sealed interface FeedEvent {
     }
   }
 
-  /** The payee of a payment moved {@code amount} from its balance to the payer's. */
+  /** The payee of a payment, or the bank, moved {@code amount} from its balance to the payer's. */
   record Refunded(
       long timeMillis, WalletId wallet, long amount, WalletId recipient, byte[] paymentId)
       implements FeedEvent {}
@@ -84,5 +84,10 @@ public sealed interface FeedEvent {
   /** The guarantee wallet moved {@code amount} from its balance to a defrauded payee's. */
   record Compensated(
       long timeMillis, WalletId wallet, long amount, WalletId recipient, byte[] paymentId)
+      implements FeedEvent {}
+
+  /** The bank moved {@code amount} from the balance to that of {@code recipient}. */
+  record Transferred(
+      long timeMillis, WalletId wallet, long amount, WalletId recipient, String externalReference)
       implements FeedEvent {}
 }

@@ -9,6 +9,7 @@ import org.offpay.ledger.api.ShardRequest;
  */
 public sealed interface Query<R> extends ShardRequest<R>
     permits ReadWallet,
+        ReadRecipient,
         ReadSyncState,
         FindDevice,
         ListDevices,

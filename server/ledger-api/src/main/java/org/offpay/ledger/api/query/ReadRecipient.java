@@ -1,0 +1,21 @@
+package org.offpay.ledger.api.query;
+
+import org.offpay.ledger.api.Limits;
+import org.offpay.protocol.WalletId;
+
+/**
+ * Reads what a {@code TransferFunds} needs of its recipient, or fails with {@code UNKNOWN_WALLET}.
+ */
+public record ReadRecipient(WalletId wallet) implements Query<ReadRecipient.Result> {
+  public ReadRecipient {
+    Limits.requirePresent("wallet", wallet);
+  }
+
+  /** A registered wallet, and the snapshot epoch of its shard. */
+  public record Result(WalletId wallet, String externalReference, long snapshotEpoch) {
+    public Result {
+      Limits.requireShard("the recipient's shard", Limits.requirePresent("wallet", wallet).shard());
+      Limits.requireText("external_reference", externalReference);
+    }
+  }
+}
