@@ -30,10 +30,6 @@ import org.offpay.protocol.upload.UploadResult.Undecided;
 final class SyncCall {
   private static final SecureRandom RANDOM = new SecureRandom();
 
-  /** One window: a phone that needs HTTPS anyway spends at most a round trip on datagrams. */
-  private static final int MAX_PACKETS_BEFORE_UPDATES =
-      DatagramExchange.MAX_UNANSWERED_COUNT * DatagramExchange.PACKETS_PER_DATAGRAM;
-
   enum DatagramOutcome {
     /** HTTPS answered while the datagrams got nothing. */
     BLOCKED,
@@ -80,11 +76,7 @@ final class SyncCall {
   }
 
   boolean prefersDatagrams() {
-    if (handler.getNeed() == Need.UPDATES
-        && (packets.isEmpty() || packets.size() > MAX_PACKETS_BEFORE_UPDATES)) {
-      return false;
-    }
-    return !isComplete() && DatagramExchange.fitsDatagrams(packets, null);
+    return !isComplete() && DatagramExchange.isPreferred(handler.getNeed(), packets);
   }
 
   /** Does nothing without a token. A phone that has no network keeps its tokens. */

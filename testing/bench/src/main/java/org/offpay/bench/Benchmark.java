@@ -23,7 +23,8 @@ public final class Benchmark {
   public Benchmark(Workload workload, GeneratorId generator, Progress progress) {
     this.generator = generator;
     this.progress = progress;
-    plan = Planner.createPlan(generator.computeShare(workload), generator.count() > 1);
+    plan =
+        Planner.createPlan(generator.computeShare(workload), generator.computePayeeShare(workload));
   }
 
   /** Plans a run with a single generator. */
@@ -44,7 +45,7 @@ public final class Benchmark {
 
     try (ClusterFixture fixture = new ClusterFixture(target, generator, progress)) {
       long[] deposits = plan.computeDeposits(1);
-      GeneratorWallets wallets = fixture.createWallets(plan.workload(), deposits, null);
+      GeneratorWallets wallets = fixture.createWallets(plan, deposits, null);
       History history = History.create(plan, wallets.getIds(), deposits);
       return new PlanRunner(fixture, wallets, history).run(concurrentTask);
     }

@@ -61,7 +61,7 @@ public final class GenerationsBenchmark {
     try (ClusterFixture fixture =
         new ClusterFixture(target, GeneratorId.createSingle(), progress)) {
       long[] balances = plan.computeDeposits(generationCount);
-      GeneratorWallets wallets = fixture.createWallets(workload, balances, RETENTION);
+      GeneratorWallets wallets = fixture.createWallets(plan, balances, RETENTION);
       NodeFootprint funded = fixture.getMeter().measureNodeFootprint();
       while (true) {
         History history = History.create(plan, wallets.getIds(), balances);
@@ -100,13 +100,17 @@ public final class GenerationsBenchmark {
         || workload.expiringAllowances().atSeconds() + workload.expiryMarginSeconds()
             > workload.getDurationSeconds() + MAX_SECONDS_TO_EXPIRY
         || workload.allowanceIssuesPerSecond() > 0
+        || workload.synchronization().topUpFraction() > 0
+        || workload.synchronization().sellerFraction() > 0
+        || workload.history().liveAllowances() > 0
         || invalid.getOrDefault(PaymentKind.OVERSPEND, 0.0) > 0
         || invalid.getOrDefault(PaymentKind.SERIAL_CONFLICT, 0.0) > 0) {
       throw new IllegalArgumentException(
           "in each generation every allowance must expire and no wallet may be blocked: set"
               + " expiring_allowances.fraction to 1, its at_s plus expiry_margin_s to at most "
               + MAX_SECONDS_TO_EXPIRY
-              + " s after the last phase, and allowance_issues_per_s, invalid_fractions.overspend"
+              + " s after the last phase, and allowance_issues_per_s,"
+              + " synchronization.top_up_fraction, synchronization.seller_fraction, history.live_allowances, invalid_fractions.overspend"
               + " and invalid_fractions.serial_conflict to 0");
     }
   }

@@ -53,7 +53,12 @@ public class SimulatedRun {
   private boolean isExpired;
 
   public SimulatedRun(Workload workload) {
-    plan = Planner.createPlan(workload);
+    this(Planner.createPlan(workload));
+  }
+
+  public SimulatedRun(Plan plan) {
+    this.plan = plan;
+    Workload workload = plan.workload();
     payments = plan.payments();
     balances = plan.computeDeposits(1);
     escrows = new long[balances.length];

@@ -30,7 +30,9 @@ class BenchmarkTest {
             "resealed_fraction": 0.2, "requests_per_connection": 5, "gateway_zipf_exponent": 1,
             "invalid_fractions": {"forged": 0.05, "tampered": 0.05, "expired": 0.05,
                                   "overspend": 0.05, "serial_conflict": 0.05, "garbage": 0.05},
-            "history": {"settled_payments": 300, "replay_fraction": 0.1},
+            "history": {"settled_payments": 300, "replay_fraction": 0.1, "live_allowances": 50},
+            "synchronization": {"balance_fraction": 0.7, "top_up_fraction": 0.3,
+                                "seller_fraction": 0.2, "seller_packets": 4},
             "expiring_allowances": {"fraction": 0.3, "at_s": 1}, "expiry_margin_s": 1,
             "uplink": {"slow_fraction": 0.1, "slow_bytes_per_s": 20000, "hangup_fraction": 0.2,
                        "abandoned_fraction": 0.5, "datagram_loss_fraction": 0.1},
@@ -50,6 +52,9 @@ class BenchmarkTest {
     assertThat(report.at("/faults/0/recovered_after_s").asDouble()).isPositive();
     assertThat(report.get("datagram_share").asDouble()).isStrictlyBetween(0.0, 1.0);
     assertThat(report.at("/datagrams/read_count").asLong()).isPositive();
+    assertThat(report.at("/phone_latency_ms/count").asLong()).isPositive();
+    assertThat(report.findValues("settled_count").stream().mapToLong(JsonNode::asLong).sum())
+        .isEqualTo(report.get("new_payment_count").asLong());
     assertThat(report.get("junk_verdict_count").asLong()).isPositive();
     assertThat(Files.readString(directory.resolve("history")))
         .contains("\"outcome\":\"overspend\"", "\"outcome\":\"expired\"", "\"outcome\":null");
@@ -69,10 +74,17 @@ class BenchmarkTest {
 
     @Test
     void bench_settlementTierThenTwoGenerators_passOnTheSameCluster() throws Exception {
-      String workload = writeWorkload("\"seed\": 2");
-      test.runCommand("bench", "--tier=settlement", workload, formatOption("report"));
+
+      test.runCommand(
+          "bench", "--tier=settlement", writeWorkload("\"seed\": 2"), formatOption("report"));
       assertThat(readReport().get("new_payment_count").asLong()).isPositive();
 
+      String workload =
+          writeWorkload(
+              """
+              "payee_zipf_exponent": 0, "uplink": {"hangup_fraction": 0.1},
+              "synchronization": {"balance_fraction": 1, "top_up_fraction": 0.5, "seller_fraction": 0.2}
+              """);
       try (BackgroundTasks generators = new BackgroundTasks("generator")) {
         for (int index : new int[] {0, 1}) {
           String report = "--report=" + directory.resolve("part-" + index);
@@ -102,7 +114,7 @@ class BenchmarkTest {
     Files.writeString(
         directory.resolve("workload"),
         """
-        {"wallet_count": 500, "payer_count": 200, "payee_count": 20, "copies": {"min": 1, "max": 3},
+        {"wallet_count": 500, "payer_count": 200, "payee_count": 40, "copies": {"min": 1, "max": 3},
          "phases": [{"duration_s": 4, "uploads_per_s": 300}], "packets_per_request": {"max": 10},
          "balance_reads_per_s": 30, "allowance_issues_per_s": 5, %s}
         """

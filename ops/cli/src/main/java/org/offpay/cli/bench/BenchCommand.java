@@ -138,7 +138,8 @@ public final class BenchCommand implements Callable<Integer> {
     if (partition != null) {
       result.createPartialResult(generator, report).writeBeside(resultFiles.getReportFile());
       report = report.withDetail("generator", generator);
-      progress.reportStep("payees and snapshots remain unchecked until 'offpay bench merge'");
+      progress.reportStep(
+          "the busiest payees and the snapshots remain unchecked until 'offpay bench merge'");
     }
     if (resultFiles.getHistoryFile().isEmpty()) {
       return report;

@@ -1,6 +1,6 @@
 package org.offpay.cli.cluster;
-import java.time.Duration;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.List;
@@ -10,11 +10,11 @@ import java.util.stream.Collectors;
 import org.offpay.admin.ClusterAdmin;
 import org.offpay.admin.ExpiryOperations;
 import org.offpay.admin.ExpiryOperations.ShardExpiry;
-import org.offpay.ledger.api.query.ExpiryState;
-import org.offpay.cli.common.DurationText;
 import org.offpay.cli.common.ClusterOption;
+import org.offpay.cli.common.DurationText;
 import org.offpay.cli.common.OutputOption;
 import org.offpay.cli.common.TextTable;
+import org.offpay.ledger.api.query.ExpiryState;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -23,33 +23,46 @@ import picocli.CommandLine.Parameters;
 /** {@code offpay expiry}. Each subcommand prints the resulting state of every shard. */
 @Command(name = "expiry", description = "Show, stop, resume and advance the expiry of allowances.")
 public final class ExpiryCommand {
-  @Command(name = "show", description = "Show up to which upload deadline each shard has expired allowances.")
+  @Command(
+      name = "show",
+      description = "Show up to which upload deadline each shard has expired allowances.")
   void showExpiry(@Mixin ClusterOption cluster, @Mixin OutputOption output) {
     runOperation(cluster, output, ExpiryOperations::readStates);
   }
 
-  @Command(name = "stop", description = "Let no payment expire and no escrow return, while phones or gateways are cut off.")
+  @Command(
+      name = "stop",
+      description =
+          "Let no payment expire and no escrow return, while phones or gateways are cut off.")
   void stopExpiry(@Mixin ClusterOption cluster, @Mixin OutputOption output) {
     runOperation(cluster, output, ExpiryOperations::stopExpiry);
   }
 
-  @Command(name = "resume", description = "Continue expiry from where it was stopped. The lag then closes by 10%% of the time.")
+  @Command(
+      name = "resume",
+      description =
+          "Continue expiry from where it was stopped. The lag then closes by 10%% of the time.")
   void resumeExpiry(@Mixin ClusterOption cluster, @Mixin OutputOption output) {
     runOperation(cluster, output, ExpiryOperations::resumeExpiry);
   }
 
-  @Command(name = "advance", description = "Confirm the nodes' clocks and, unless expiry is stopped, close its lag at once.")
+  @Command(
+      name = "advance",
+      description =
+          "Confirm the nodes' clocks and, unless expiry is stopped, close its lag at once.")
   void advanceExpiry(
       @Mixin ClusterOption cluster,
       @Mixin OutputOption output,
-      @Option(names = "--ignore-gateways", description = "Advance although a gateway may hold packets, which can then expire.")
-      boolean ignoresGateways,
+      @Option(
+              names = "--ignore-gateways",
+              description = "Advance although a gateway may hold packets, which can then expire.")
+          boolean ignoresGateways,
       @Parameters(
-      paramLabel = "TIME",
-      description =
-          "The present time to within 10 minutes, such as 2027-03-01T14:05+05:30. Read it from a"
-              + " clock that does not share the servers' time source: expiry cannot be undone.")
-      OffsetDateTime time) {
+              paramLabel = "TIME",
+              description =
+                  "The present time to within 10 minutes, such as 2027-03-01T14:05+05:30. Read it from a"
+                      + " clock that does not share the servers' time source: expiry cannot be undone.")
+          OffsetDateTime time) {
     runOperation(
         cluster,
         output,
@@ -65,7 +78,9 @@ public final class ExpiryCommand {
   }
 
   private static void runOperation(
-      ClusterOption cluster, OutputOption output, Function<ExpiryOperations, List<ShardExpiry>> operation) {
+      ClusterOption cluster,
+      OutputOption output,
+      Function<ExpiryOperations, List<ShardExpiry>> operation) {
     List<ShardExpiry> answers;
     try (ClusterAdmin admin = cluster.connectAdmin()) {
       answers = operation.apply(new ExpiryOperations(admin));
@@ -99,7 +114,9 @@ public final class ExpiryCommand {
     if (state.isStopped()) {
       return "stopped";
     }
-    return state.isRunning() ? "running" : "grace period until " + formatTime(state.graceEndMillis());
+    return state.isRunning()
+        ? "running"
+        : "grace period until " + formatTime(state.graceEndMillis());
   }
 
   private static Instant formatTime(long timeMillis) {

@@ -1,13 +1,13 @@
 package org.offpay.cli.cluster;
-import org.offpay.admin.ExpiryOperations;
-import java.util.stream.Collectors;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.offpay.admin.ClusterAdmin;
 import org.offpay.admin.ClusterStatus;
+import org.offpay.admin.ExpiryOperations;
 import org.offpay.admin.Polling;
 import org.offpay.cli.common.ClusterOption;
 import org.offpay.cli.common.OutputOption;
@@ -21,7 +21,11 @@ import picocli.CommandLine.Option;
     name = "status",
     description = "Show the servers, shards and leaders. Exits with 1 unless all are healthy.")
 public final class StatusCommand implements Callable<Integer> {
-  record Report(boolean healthy, List<String> problems, List<String> notices, @JsonUnwrapped ClusterStatus status) {}
+  record Report(
+      boolean healthy,
+      List<String> problems,
+      List<String> notices,
+      @JsonUnwrapped ClusterStatus status) {}
 
   @Mixin private ClusterOption cluster;
 
@@ -49,9 +53,10 @@ public final class StatusCommand implements Callable<Integer> {
               polled -> polled.listProblems().isEmpty());
       List<String> problems = ignoresZones ? status.listProblems() : status.listProblemsAndRisks();
       List<String> notices = new ExpiryOperations(admin).listNotices(status);
-output.printResult(
+      output.printResult(
           new Report(problems.isEmpty(), problems, notices, status),
-          StatusFormatter.formatStatus(status, problems) + notices.stream().map(notice -> "\nNote: " + notice).collect(Collectors.joining()));
+          StatusFormatter.formatStatus(status, problems)
+              + notices.stream().map(notice -> "\nNote: " + notice).collect(Collectors.joining()));
       return problems.isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
     }
   }

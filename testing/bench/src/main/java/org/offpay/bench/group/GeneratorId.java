@@ -3,6 +3,7 @@ package org.offpay.bench.group;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
+import org.offpay.bench.plan.PayeeShare;
 import org.offpay.bench.workload.Workload;
 import org.offpay.bench.workload.Workload.Phase;
 import org.offpay.bench.workload.Workload.SettledHistory;
@@ -32,7 +33,7 @@ public record GeneratorId(String runId, int index, int count) {
     return index == 0;
   }
 
-  /** Returns this generator's part of a workload: its own payers, and all of the payees. */
+  /** Returns this generator's part of a workload: its own payers, and its {@link PayeeShare}. */
   public Workload computeShare(Workload workload) {
     if (count == 1) {
       return workload;
@@ -48,13 +49,16 @@ public record GeneratorId(String runId, int index, int count) {
             .map(phase -> new Phase(phase.durationSeconds(), phase.uploadsPerSecond() / count))
             .toList();
     SettledHistory history = workload.history();
+    int ownPayeeCount = computePayeeShare(workload).weights().length;
     return WorkloadParser.replaceFields(
         workload,
         Map.of(
             "seed",
             workload.seed() * MAX_COUNT + index,
             "wallet_count",
-            divideCount(workload.walletCount() - payeeCount) + payeeCount,
+            divideCount(workload.walletCount() - payeeCount) + ownPayeeCount,
+            "payee_count",
+            ownPayeeCount,
             "payer_count",
             divideCount(workload.payerCount()),
             "phases",
@@ -64,7 +68,14 @@ public record GeneratorId(String runId, int index, int count) {
             "allowance_issues_per_s",
             workload.allowanceIssuesPerSecond() / count,
             "history",
-            new SettledHistory(divideCount(history.settledPayments()), history.replayFraction())));
+            new SettledHistory(
+                divideCount(history.settledPayments()),
+                history.replayFraction(),
+                divideCount(history.liveAllowances()))));
+  }
+
+  public PayeeShare computePayeeShare(Workload workload) {
+    return PayeeShare.ofGenerator(workload, index, count);
   }
 
   private int divideCount(int total) {

@@ -1,8 +1,10 @@
 package org.offpay.bench.group;
 
 import static org.offpay.bench.history.HistoryClock.MICROS_PER_MILLI;
+import static org.offpay.bench.history.HistoryClock.NEVER;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -14,25 +16,66 @@ import org.offpay.bench.history.History;
 import org.offpay.bench.plan.PaymentSampler;
 
 /**
- * One generator's view of the payees, which all generators share. Wallet indexes count from the
- * first payee, and times from the start of the timed run.
+ * One generator's view of the payees that all generators share. Wallet indexes count from the first
+ * payee, and times from the start of the timed run.
  *
- * @param credits four values for each credit: payee, amount, and the start and the length in
- *     milliseconds of the interval in which it settled
+ * @param sentCredits the credits by the time from which a read may include them
+ * @param settledCredits the credits by the time from which a read must include them
  */
 public record PayeeHistory(
     long[] walletIds,
     long[] deposits,
-    int[] credits,
+    CreditSeries sentCredits,
+    CreditSeries settledCredits,
     List<BalanceRead> timedReads,
     List<BalanceRead> finalReads) {
-  private static final int VALUES_PER_CREDIT = 4;
+  /**
+   * The sum of the credits to each payee in each millisecond, so its size does not grow with the
+   * rate.
+   *
+   * @param keySteps the differences between the ascending keys, which are small numbers
+   */
+  public record CreditSeries(long[] keySteps, long[] amounts) {
+    /** A key is the payee shifted left by this many bits, plus the signed time. */
+    private static final int TIME_BITS = 40;
 
-  /** Extracts the part of a history that concerns its payees, none of which may be a payer. */
+    static long createKey(int payee, long millis) {
+      return ((long) payee << TIME_BITS) + millis;
+    }
+
+    static CreditSeries of(Long2LongMap amountsByKey) {
+      long[] keys = amountsByKey.keySet().longStream().sorted().toArray();
+      long[] keySteps = new long[keys.length];
+      Arrays.setAll(keySteps, index -> keys[index] - (index == 0 ? 0 : keys[index - 1]));
+      return new CreditSeries(keySteps, Arrays.stream(keys).map(amountsByKey::get).toArray());
+    }
+
+    /** Passes each sum as a movement that is bounded on one side only. */
+    void forEachSum(boolean isSettlement, Consumer<Movement> consumer) {
+      long key = 0;
+      for (int index = 0; index < amounts.length; index++) {
+        key += keySteps[index];
+        int payee = (int) ((key + (1L << (TIME_BITS - 1))) >> TIME_BITS);
+        long micros = (key - createKey(payee, 0)) * MICROS_PER_MILLI;
+        consumer.accept(
+            new Movement(
+                payee,
+                amounts[index],
+                0,
+                isSettlement ? NEVER : micros,
+                isSettlement ? micros : NEVER));
+      }
+    }
+  }
+
+  /**
+   * Extracts the part of a history that concerns the shared payees, none of which may be a payer.
+   */
   public static PayeeHistory extract(History history, LedgerModel model, long loadStartMicros) {
     int firstPayee = PaymentSampler.getFirstPayee(history.plan().workload());
-    int endPayee = firstPayee + history.plan().workload().payeeCount();
-    IntArrayList credits = new IntArrayList();
+    int endPayee = firstPayee + history.plan().sharedPayeeCount();
+    Long2LongOpenHashMap sent = new Long2LongOpenHashMap();
+    Long2LongOpenHashMap settled = new Long2LongOpenHashMap();
     model.forEachMovement(
         movement -> {
           if (movement.wallet() >= firstPayee
@@ -40,10 +83,11 @@ public record PayeeHistory(
               && !movement.isDeposit()) {
             long startMillis = toMillis(movement.earliestMicros() - loadStartMicros);
             long endMillis = toMillis(movement.latestMicros() - loadStartMicros) + 1;
-            credits.add(movement.wallet() - firstPayee);
-            credits.add(Math.toIntExact(movement.balanceChange()));
-            credits.add(Math.toIntExact(startMillis));
-            credits.add((int) Math.min(Integer.MAX_VALUE, endMillis - startMillis));
+            int payee = movement.wallet() - firstPayee;
+            sent.addTo(CreditSeries.createKey(payee, startMillis), movement.balanceChange());
+            if (movement.latestMicros() != NEVER) {
+              settled.addTo(CreditSeries.createKey(payee, endMillis), movement.balanceChange());
+            }
           }
         });
     UnaryOperator<List<BalanceRead>> payeeReadSelector =
@@ -55,7 +99,8 @@ public record PayeeHistory(
     return new PayeeHistory(
         Arrays.copyOfRange(history.walletIds(), firstPayee, endPayee),
         Arrays.copyOfRange(history.deposits(), firstPayee, endPayee),
-        credits.toIntArray(),
+        CreditSeries.of(sent),
+        CreditSeries.of(settled),
         payeeReadSelector.apply(history.timedReads().listReads()),
         payeeReadSelector.apply(history.finalReads().listReads()));
   }
@@ -74,12 +119,8 @@ public record PayeeHistory(
   }
 
   void forEachCredit(Consumer<Movement> consumer) {
-    for (int offset = 0; offset < credits.length; offset += VALUES_PER_CREDIT) {
-      long startMicros = credits[offset + 2] * MICROS_PER_MILLI;
-      long endMicros = startMicros + credits[offset + 3] * MICROS_PER_MILLI;
-      consumer.accept(
-          new Movement(credits[offset], credits[offset + 1], 0, startMicros, endMicros));
-    }
+    sentCredits.forEachSum(/* isSettlement= */ false, consumer);
+    settledCredits.forEachSum(/* isSettlement= */ true, consumer);
   }
 
   private static long toMillis(long micros) {

@@ -36,8 +36,8 @@ import org.offpay.bench.report.TrafficStatistics;
 import org.offpay.protocol.WalletId;
 
 /**
- * Combines the results of a run's generators. Each has checked its own payers; the merge checks the
- * shared payees and the snapshots.
+ * Combines the results of a run's generators. Each has checked its own wallets; the merge checks
+ * the shared payees and the snapshots.
  */
 public final class ResultMerger {
   private final List<PartialResult> parts;

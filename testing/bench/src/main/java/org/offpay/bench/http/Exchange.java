@@ -19,6 +19,9 @@ final class Exchange {
   /** Whether the connection is closed as soon as the request is written. */
   final boolean isHangup;
 
+  /** The connection that brought the response, if it stays open. */
+  @Nullable HttpConnection reusableConnection;
+
   private final Supplier<ApiCall<?>> callFactory;
   private final int gateway;
   private final BiConsumer<Exchange, Attempt> listener;

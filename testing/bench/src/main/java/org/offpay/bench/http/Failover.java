@@ -11,16 +11,21 @@ import org.offpay.client.RetrySchedule;
 /** The retries of one phone: its own order of the gateways, and the shipped client's delays. */
 final class Failover {
   private final int gatewayCount;
-  private final RetrySchedule schedule;
 
   /** Empty until the first retry. */
   private final List<Integer> gateways = new ArrayList<>();
 
   private int gateway;
+  private RetrySchedule schedule;
 
   Failover(int gatewayCount, int firstGateway) {
     this.gatewayCount = gatewayCount;
     gateway = firstGateway;
+    schedule = new RetrySchedule(gatewayCount, ThreadLocalRandom.current());
+  }
+
+  /** Starts the phone's next operation. */
+  void resetDelays() {
     schedule = new RetrySchedule(gatewayCount, ThreadLocalRandom.current());
   }
 

@@ -15,7 +15,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +22,6 @@ import org.offpay.bench.http.ConnectionPool.Target;
 import org.offpay.client.ApiCall;
 import org.offpay.cluster.config.Address;
 import org.offpay.protocol.sync.DatagramToken;
-import org.offpay.protocol.sync.SyncBalance;
-import org.offpay.protocol.sync.SyncSection;
 
 /** Sends operations to one listener of a cluster's gateways without blocking. Thread-safe. */
 public final class GatewayClient implements AutoCloseable {
@@ -81,9 +78,9 @@ public final class GatewayClient implements AutoCloseable {
             .toList();
   }
 
-  public void submit(RetriedRequest operation) {
-    activity.recordStart();
-    drawLoop().submit(operation);
+  /** Returns a new phone, which carries {@code upload} if that is not null. */
+  public PhoneSession openSession(@Nullable UploadOperation upload) {
+    return new PhoneSession(drawLoop(), upload);
   }
 
   /**
@@ -95,17 +92,7 @@ public final class GatewayClient implements AutoCloseable {
 
   /** Sends a call until it succeeds or is refused. Each attempt builds, and so signs, it anew. */
   public <R> CompletableFuture<Reply<R>> sendCall(Supplier<ApiCall<R>> callFactory) {
-    CallOperation<R> operation = new CallOperation<>(callFactory);
-    submit(operation);
-    return operation.reply;
-  }
-
-  /** Reads a balance in a sync message. {@code sectionSigner} gets a datagram's token, or null. */
-  public CompletableFuture<Reply<SyncBalance>> readBalance(
-      Function<@Nullable DatagramToken, SyncSection> sectionSigner) {
-    BalanceOperation operation = new BalanceOperation(sectionSigner);
-    submit(operation);
-    return operation.reply;
+    return openSession(null).sendCall(callFactory);
   }
 
   /** Adds tokens for the phones that send datagrams. */

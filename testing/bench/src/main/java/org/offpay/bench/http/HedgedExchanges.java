@@ -27,6 +27,7 @@ final class HedgedExchanges {
     void handleLastAttempt(Attempt attempt, int hedgeCount);
   }
 
+  private final PhoneSession phone;
   private final RetryLoop loop;
   private final RetriedRequest operation;
   private final Supplier<ApiCall<?>> callFactory;
@@ -39,15 +40,15 @@ final class HedgedExchanges {
   private boolean isOver;
 
   HedgedExchanges(
-      RetryLoop loop,
+      PhoneSession phone,
       RetriedRequest operation,
       Supplier<ApiCall<?>> callFactory,
-      Failover failover,
       Listener listener) {
-    this.loop = loop;
+    this.phone = phone;
+    loop = phone.loop;
     this.operation = operation;
     this.callFactory = callFactory;
-    this.failover = failover;
+    failover = phone.failover;
     this.listener = listener;
     hedgeTimer = new LoopTimer(loop.eventLoop);
   }
@@ -66,7 +67,13 @@ final class HedgedExchanges {
         && attemptCount < failover.getGatewayCount()) {
       scheduleHedge(exchange.computeHedgeMicros(attemptCount));
     }
-    loop.getPool(gateway, operation.isUpload(), isSlow).startExchange(exchange);
+    HttpConnection connection = phone.idleConnection;
+    phone.idleConnection = null;
+    if (connection != null) {
+      connection.sendFollowUp(exchange);
+    } else {
+      loop.getPool(gateway, phone.isUploader, isSlow).startExchange(exchange);
+    }
   }
 
   /** Closes the connections of the running attempts. */
@@ -104,7 +111,9 @@ final class HedgedExchanges {
       return;
     }
     if (attempt.response() != null && !attempt.isRefused()) {
+      phone.idleConnection = exchange.reusableConnection;
       finishRound(attempt);
+      phone.idleConnection = null;
       return;
     }
     if (refusal == null && attempt.isRefused()) {

@@ -32,8 +32,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpResponse>
   }
 
   void sendRequest(Exchange next) {
-    exchange = next;
     requestCount++;
+    sendFollowUp(next);
+  }
+
+  /**
+   * Sends a further request of the phone that has just been answered. It does not count as a reuse.
+   */
+  void sendFollowUp(Exchange next) {
+    exchange = next;
     ApiCall<?> call = next.createCall();
     next.setTimeout(pool.computeTimeoutMicros(call.body().length), this::close);
     channel.writeAndFlush(createRequest(call)).addListener(write -> handleWrite(next, write));
@@ -81,10 +88,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpResponse>
       return;
     }
     exchange = null;
+    answered.reusableConnection = HttpUtil.isKeepAlive(response) ? this : null;
     answered.finishWithResponse(
         response.status().code(),
         ByteBufUtil.getBytes(response.content()),
         response.headers().getInt(HttpHeaderNames.RETRY_AFTER, 0));
+    if (exchange != null || isClosed) {
+      return;
+    }
     if (HttpUtil.isKeepAlive(response) && pool.canReuse(requestCount)) {
       pool.handleIdle(this);
     } else {

@@ -27,23 +27,23 @@ final class OperationRun implements HedgedExchanges.Listener {
 
   private final RetryLoop loop;
   private final RetriedRequest operation;
-  private final boolean usesDatagrams;
+  private final PhoneSession phone;
   private final Failover failover;
   private final LoopTimer retryTimer;
   private @Nullable HedgedExchanges https;
   private @Nullable DatagramSync datagrams;
   private int missingTokenCount;
 
-  OperationRun(RetryLoop loop, RetriedRequest operation, boolean usesDatagrams, Failover failover) {
-    this.loop = loop;
+  OperationRun(PhoneSession phone, RetriedRequest operation) {
+    this.phone = phone;
     this.operation = operation;
-    this.usesDatagrams = usesDatagrams;
-    this.failover = failover;
+    loop = phone.loop;
+    failover = phone.failover;
     retryTimer = new LoopTimer(loop.eventLoop);
   }
 
   void startSynchronization(boolean isSlow) {
-    if (usesDatagrams && operation instanceof SyncOperation sync) {
+    if (phone.usesDatagrams && operation instanceof SyncOperation sync && sync.prefersDatagrams()) {
       startDatagrams(sync);
     } else {
       startHttps(isSlow);
@@ -64,6 +64,7 @@ final class OperationRun implements HedgedExchanges.Listener {
     Response response = attempt.response();
     if (response != null && !attempt.isRefused()) {
       stopDatagrams();
+      failover.setGateway(attempt.gateway());
     }
     SyncResponse answer = missingTokenCount > 0 ? SyncOperation.parseResponse(attempt) : null;
     if (answer != null) {
@@ -103,11 +104,7 @@ final class OperationRun implements HedgedExchanges.Listener {
     }
     SyncRequest request =
         sync.createRequest(token, Math.min(missingTokenCount + 1, SyncRequest.MAX_TOKEN_COUNT));
-    if (!DatagramExchange.fitsDatagrams(request.packets(), request.section())) {
-      loop.link.tokens.add(token);
-      startHttps(/* isSlow= */ false);
-      return;
-    }
+
     missingTokenCount = request.tokenCount();
     DatagramExchange exchange = loop.link.createExchange(token, request, failover.getGateway());
     datagrams =
@@ -127,7 +124,7 @@ final class OperationRun implements HedgedExchanges.Listener {
   }
 
   private void startHttps(boolean isSlow) {
-    https = new HedgedExchanges(loop, operation, this::createCall, failover, this);
+    https = new HedgedExchanges(phone, operation, this::createCall, this);
     https.startAttempt(failover.getGateway(), isSlow);
   }
 

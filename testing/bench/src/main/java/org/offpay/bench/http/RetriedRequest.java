@@ -4,16 +4,6 @@ import org.offpay.client.ApiCall;
 
 /** A request that is repeated until it completes. One I/O thread calls all of its methods. */
 public interface RetriedRequest {
-  /** Returns whether the first attempt uses a slow connection. */
-  default boolean isSlow() {
-    return false;
-  }
-
-  /** Returns whether this is an upload. Other calls have their own connections, as a bank has. */
-  default boolean isUpload() {
-    return false;
-  }
-
   /** Returns whether the connection is closed as soon as the request is written. */
   default boolean isHangup() {
     return false;

@@ -4,7 +4,7 @@ import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.SplittableRandom;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.offpay.bench.http.ConnectionPool.Target;
@@ -22,7 +22,7 @@ final class RetryLoop {
   private final List<Target> targets;
   private final AbandonedConnections abandoned;
   private final WeightedSampler gatewaySampler;
-  private final SplittableRandom random = new SplittableRandom();
+
   private final List<ConnectionPool> fastPools = new ArrayList<>();
   private final List<ConnectionPool> callPools = new ArrayList<>();
   private final List<ConnectionPool> slowPools = new ArrayList<>();
@@ -56,17 +56,9 @@ final class RetryLoop {
     }
   }
 
-  void submit(RetriedRequest operation) {
-    eventLoop.execute(
-        () -> {
-          boolean usesDatagrams =
-              !operation.isSlow()
-                  && !operation.isHangup()
-                  && random.nextDouble() < profile.computeDatagramShare();
-          Failover failover = new Failover(targets.size(), gatewaySampler.drawIndex(random));
-          new OperationRun(this, operation, usesDatagrams, failover)
-              .startSynchronization(operation.isSlow());
-        });
+  /** Thread-safe. */
+  Failover createFailover() {
+    return new Failover(targets.size(), gatewaySampler.drawIndex(ThreadLocalRandom.current()));
   }
 
   void repeatOperation(RetriedRequest operation) {
@@ -90,7 +82,7 @@ final class RetryLoop {
   }
 
   private void connectAndRepeat(RetriedRequest operation) {
-    int gateway = gatewaySampler.drawIndex(random);
+    int gateway = gatewaySampler.drawIndex(ThreadLocalRandom.current());
     repeatAttempt(
         operation,
         gateway,

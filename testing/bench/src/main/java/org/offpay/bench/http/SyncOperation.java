@@ -13,6 +13,8 @@ import org.offpay.protocol.sync.SyncResponse;
 
 /** A sync message, which either transport can carry. */
 interface SyncOperation extends RetriedRequest {
+  boolean prefersDatagrams();
+
   /** Returns the part that is still unanswered. {@code token} is null for HTTPS. */
   SyncRequest createRequest(@Nullable DatagramToken token, int tokenCount);
 

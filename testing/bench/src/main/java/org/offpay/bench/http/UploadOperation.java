@@ -17,6 +17,7 @@ import org.offpay.bench.history.HistoryClock;
 import org.offpay.bench.history.UploadLog;
 import org.offpay.bench.plan.UploadSchedule;
 import org.offpay.client.DatagramExchange;
+import org.offpay.client.SyncHandler;
 import org.offpay.protocol.sync.DatagramToken;
 import org.offpay.protocol.sync.SyncRequest;
 import org.offpay.protocol.sync.SyncResponse;
@@ -24,12 +25,12 @@ import org.offpay.protocol.upload.UploadResult;
 
 /** One upload request. Each retry carries the packets that still have no verdict. */
 public final class UploadOperation implements SyncOperation {
-  private static final int MAX_UNTIMED_REQUESTS_IN_FLIGHT = 32;
+  private static final int MAX_UNTIMED_REQUESTS_IN_FLIGHT = 128;
 
   @SuppressWarnings("ArrayRecordComponent")
   private record AcceptedDatagram(int[] uploads, UploadLog.Acceptance acceptance) {}
 
-  private final CompletableFuture<Void> completion = new CompletableFuture<>();
+  final CompletableFuture<Void> completion = new CompletableFuture<>();
   private final History history;
   private final UploadLog log;
   private final UploadSchedule schedule;
@@ -54,10 +55,14 @@ public final class UploadOperation implements SyncOperation {
   /** Sends one request of a log's schedule, and records its results there. */
   public static CompletableFuture<Void> sendRequest(
       GatewayClient client, History history, UploadLog log, int request, long startMicros) {
+    return openSession(client, history, log, request, startMicros).synchronize(null);
+  }
+
+  /** Returns the phone that carries one request of a log's schedule. */
+  public static PhoneSession openSession(
+      GatewayClient client, History history, UploadLog log, int request, long startMicros) {
     log.recordStart(request, startMicros);
-    UploadOperation operation = new UploadOperation(history, log, request);
-    client.submit(operation);
-    return operation.completion;
+    return client.openSession(new UploadOperation(history, log, request));
   }
 
   /** Uploads one copy of each payment in a closed loop, and adds the results to the history. */
@@ -70,13 +75,7 @@ public final class UploadOperation implements SyncOperation {
         request -> sendRequest(client, history, log, request, HistoryClock.getMicros()));
   }
 
-  @Override
-  public boolean isUpload() {
-    return true;
-  }
-
-  @Override
-  public boolean isSlow() {
+  boolean isSlow() {
     return schedule.isSlow(request);
   }
 
@@ -86,14 +85,22 @@ public final class UploadOperation implements SyncOperation {
   }
 
   @Override
+  public boolean prefersDatagrams() {
+    return DatagramExchange.isPreferred(SyncHandler.Need.NONE, listPackets());
+  }
+
+  @Override
   public SyncRequest createRequest(@Nullable DatagramToken token, int tokenCount) {
-    List<byte[]> packets =
-        unansweredUploads
-            .intStream()
-            .map(upload -> history.plan().getPacket(schedule, upload))
-            .mapToObj(history.packets()::getPacket)
-            .toList();
-    return new SyncRequest(packets, tokenCount, null, null);
+    return new SyncRequest(listPackets(), tokenCount, null, null);
+  }
+
+  /** Returns the packets that have no verdict. */
+  List<byte[]> listPackets() {
+    return unansweredUploads
+        .intStream()
+        .map(upload -> history.plan().getPacket(schedule, upload))
+        .mapToObj(history.packets()::getPacket)
+        .toList();
   }
 
   @Override

@@ -4,6 +4,7 @@ import static org.offpay.bench.check.RunConditions.SETTLEMENT_TIMEOUT_MICROS;
 import static org.offpay.bench.history.HistoryClock.MICROS_PER_SECOND;
 
 import java.util.BitSet;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.offpay.bench.check.Check;
@@ -11,6 +12,7 @@ import org.offpay.bench.check.HistoryChecker;
 import org.offpay.bench.check.LedgerModel;
 import org.offpay.bench.check.RunConditions;
 import org.offpay.bench.check.ViolationCollector;
+import org.offpay.bench.history.BalanceRead;
 import org.offpay.bench.history.History;
 import org.offpay.bench.history.HistoryClock;
 import org.offpay.bench.history.ReadLog;
@@ -46,7 +48,7 @@ final class LedgerAudit {
 
   private void completeAndCheck(long expiryMicros) throws InterruptedException {
     collectUnreadVerdicts();
-    fixture.getGroup().waitForAll("drained");
+
     readFinalLedger(expiryMicros);
     if (fixture.getGenerator().isFirst()) {
       history.snapshots().add(fixture.takeSnapshot());
@@ -68,7 +70,7 @@ final class LedgerAudit {
         IntStream.range(0, plan.payments().size())
             .filter(model.getResults()::isUnanswered)
             .toArray();
-    if (payments.length > 0) {
+    if (isTrueForAny("unanswered", payments.length > 0)) {
       context.reportStep("checking payments whose verdict no client read: " + payments.length);
       OptionalLong failedReadMicros = waitForSettlement(payments);
       UploadOperation.uploadOnce(fixture.getConnection().getPublicClient(), history, payments);
@@ -93,44 +95,55 @@ final class LedgerAudit {
       }
     }
     long deadlineMicros = HistoryClock.getMicros() + SETTLEMENT_TIMEOUT_MICROS;
-    while (true) {
+    for (int round = 0; ; round++) {
       long roundMicros = HistoryClock.getMicros();
-      boolean isLastRound = roundMicros > deadlineMicros;
+      ReadLog log = ReadLog.createForAllWallets(plan.activeWalletCount());
+      fixture.readLedger(history.walletIds(), log);
+      List<BalanceRead> reads =
+          log.listReads().stream().filter(read -> wallets.get(read.wallet())).toList();
       ViolationCollector violations = new ViolationCollector();
-      ReadLog reads = ReadLog.createForAllWallets(plan.activeWalletCount());
-      context.wallets().readBalances(wallets.stream().toArray(), reads);
-      createChecker().checkUnansweredPayments(reads.listReads(), violations);
-      if (isLastRound || violations.isEmpty()) {
-        history.hangupReads().addAll(reads.listReads());
+      createChecker().checkUnansweredPayments(reads, violations);
+      if (!isTrueForAny(
+          "unsettled-" + round, !violations.isEmpty() && roundMicros <= deadlineMicros)) {
+        history.hangupReads().addAll(reads);
         return violations.isEmpty() ? OptionalLong.empty() : OptionalLong.of(roundMicros);
       }
       HistoryClock.sleepUntil(roundMicros + MICROS_PER_SECOND);
     }
   }
 
-  /** Reads every wallet once, and expiring payers again while their escrow is being returned. */
+  /** Waits for all generators, which must read the ledger together. */
+  private boolean isTrueForAny(String step, boolean value) throws InterruptedException {
+    return fixture.getGroup().exchangeMaximum(step, value ? 1 : 0) > 0;
+  }
+
+  /** Reads every wallet, and again while the escrow of expiring payers is being returned. */
   private void readFinalLedger(long expiryMicros) throws InterruptedException {
     boolean hasExpiringPayers = plan.workload().expiringAllowances().fraction() > 0;
     if (hasExpiringPayers && expiryMicros < HistoryClock.getMicros() + SETTLEMENT_TIMEOUT_MICROS) {
       HistoryClock.sleepUntil(expiryMicros + MICROS_PER_SECOND);
     }
     context.reportStep("reading the final ledger: " + plan.activeWalletCount());
-    context.wallets().readAllBalances(history.finalReads());
+    fixture.readLedger(history.walletIds(), history.finalReads());
     long deadlineMicros = HistoryClock.getMicros() + SETTLEMENT_TIMEOUT_MICROS;
-    while (hasExpiringPayers && HistoryClock.getMicros() < deadlineMicros) {
-      int[] payers =
-          createChecker()
-              .compareFinalLedger()
-              .findMismatchedWallets()
-              .filter(wallet -> wallet < plan.workload().payerCount())
-              .filter(plan.allowances()::isExpiring)
-              .toArray();
-      if (payers.length == 0) {
-        return;
-      }
+    for (int round = 0;
+        hasExpiringPayers
+            && isTrueForAny(
+                "unreleased-" + round,
+                HistoryClock.getMicros() < deadlineMicros && hasMismatchedExpiringPayer());
+        round++) {
       HistoryClock.sleepUntil(HistoryClock.getMicros() + MICROS_PER_SECOND);
-      context.wallets().readBalances(payers, history.finalReads());
+      fixture.readLedger(history.walletIds(), history.finalReads());
     }
+  }
+
+  private boolean hasMismatchedExpiringPayer() {
+    return createChecker()
+        .compareFinalLedger()
+        .findMismatchedWallets()
+        .anyMatch(
+            wallet ->
+                wallet < plan.workload().payerCount() && plan.allowances().isExpiring(wallet));
   }
 
   private HistoryChecker createChecker() {

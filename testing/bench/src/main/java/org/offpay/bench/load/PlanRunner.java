@@ -84,7 +84,7 @@ public final class PlanRunner {
             .auditLedger(
                 computeExpiryMicros(start)
                     + policy.getEffectiveExpiryMarginMillis() * MICROS_PER_MILLI);
-    load.statistics().countNewPayments(countNewPayments(model));
+    countNewPayments(model, load.statistics(), start.micros());
     countSeals(load.statistics());
     Map<String, Object> details = new TreeMap<>(preparation.getIssueFigures());
     details.putAll(load.extraFigures());
@@ -172,10 +172,12 @@ public final class PlanRunner {
         load.downtimes());
   }
 
-  private long countNewPayments(LedgerModel model) {
-    return IntStream.range(workload.history().settledPayments(), history.plan().payments().size())
+  private void countNewPayments(LedgerModel model, TrafficStatistics statistics, long startMicros) {
+    IntStream.range(workload.history().settledPayments(), history.plan().payments().size())
         .filter(model.getResults()::isSettled)
-        .count();
+        .forEach(
+            payment ->
+                statistics.countNewPayments(model.findSettlementMicros(payment) - startMicros, 1));
   }
 
   /** Reads each timed upload's path from the bytes that were sent. Garbage has neither. */

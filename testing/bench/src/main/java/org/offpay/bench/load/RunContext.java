@@ -19,7 +19,7 @@ record RunContext(
 
   /** Returns whether no other generator moves money in this wallet. */
   boolean isExclusiveWallet(int wallet) {
-    return fixture.getGenerator().count() == 1 || !wallets.isPayee(wallet);
+    return !history.plan().isSharedPayee(wallet);
   }
 
   /** Turns a step's failure into a violation, so that the run still yields its history. */

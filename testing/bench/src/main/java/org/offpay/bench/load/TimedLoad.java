@@ -1,11 +1,8 @@
 package org.offpay.bench.load;
 
-import static org.offpay.bench.history.HistoryClock.NEVER;
-
 import java.util.DoubleSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.offpay.bench.BackgroundTasks;
@@ -15,18 +12,14 @@ import org.offpay.bench.cluster.FaultInjector;
 import org.offpay.bench.cluster.MeasurementWindow;
 import org.offpay.bench.history.History;
 import org.offpay.bench.history.HistoryClock;
-import org.offpay.bench.history.ReadLog;
 import org.offpay.bench.history.UploadLog;
 import org.offpay.bench.http.ConnectionProfile;
 import org.offpay.bench.http.GatewayClient;
 import org.offpay.bench.http.JunkSender;
-import org.offpay.bench.http.UploadOperation;
 import org.offpay.bench.plan.PaymentSampler;
 import org.offpay.bench.plan.UploadSchedule;
 import org.offpay.bench.report.TrafficStatistics;
-import org.offpay.bench.setup.AllowanceIssuer;
 import org.offpay.bench.setup.ClusterFixture;
-import org.offpay.bench.setup.GeneratorWallets;
 import org.offpay.bench.workload.Fault;
 import org.offpay.bench.workload.Workload;
 import org.offpay.protocol.keys.BankKeys;
@@ -38,7 +31,7 @@ final class TimedLoad {
 
   private final RunContext context;
   private final ClusterFixture fixture;
-  private final GeneratorWallets wallets;
+
   private final History history;
   private final Workload workload;
   private final GatewayClient client;
@@ -48,13 +41,14 @@ final class TimedLoad {
   private final UploadLog uploadLog;
   private final TrafficStatistics statistics;
   private final Pacer pacer;
+  private final PhoneLoad phones;
   private final DoubleSummaryStatistics cryptoMicros = new DoubleSummaryStatistics();
   private final LongAdder junkVerdictCount = new LongAdder();
 
   TimedLoad(RunContext context, GatewayClient client, UploadLog uploadLog, long startMicros) {
     this.context = context;
     fixture = context.fixture();
-    wallets = context.wallets();
+
     history = context.history();
     violations = context.violations();
     workload = history.plan().workload();
@@ -64,6 +58,7 @@ final class TimedLoad {
     schedule = uploadLog.getSchedule();
     statistics = new TrafficStatistics(workload.getDurationSeconds());
     pacer = new Pacer(startMicros, statistics);
+    phones = new PhoneLoad(context, client, uploadLog, statistics, startMicros);
   }
 
   /** Returns once every operation, fault and {@code concurrentTask} has ended. */
@@ -150,9 +145,7 @@ final class TimedLoad {
     pacer.runTasks(
         requests.length,
         index -> schedule.getSendMicros(requests[index]),
-        (index, scheduledMicros) ->
-            UploadOperation.sendRequest(
-                client, history, uploadLog, requests[index], scheduledMicros),
+        (index, scheduledMicros) -> phones.startUploader(requests[index], scheduledMicros),
         failure -> violations.add(Check.SETTLEMENT, failure));
   }
 
@@ -166,36 +159,19 @@ final class TimedLoad {
 
   private void sendReads() throws InterruptedException {
     pacer.runTasks(
-        history.timedReads().size(),
+        workload.countOperations(workload.balanceReadsPerSecond()),
         index -> HistoryClock.toMicros(index / workload.balanceReadsPerSecond()),
-        this::sendRead,
+        phones::startReader,
         failure -> violations.add(Check.READ, failure));
   }
 
-  private CompletableFuture<Void> sendRead(int index, long scheduledMicros) {
-    ReadLog log = history.timedReads();
-    return wallets
-        .synchronizeBalance(client, log.getWallet(index))
-        .thenAccept(
-            read -> {
-              log.recordRead(index, read);
-              statistics.recordReadLatency(read.endMicros() - scheduledMicros);
-            });
-  }
-
   private void requestAllowances() throws InterruptedException {
-    AllowanceIssuer issuer = new AllowanceIssuer(wallets, history, client, NEVER);
+
     int firstAllowance = history.plan().setupAllowanceCount();
     pacer.runTasks(
-        history.plan().allowances().size() - firstAllowance,
+        workload.countOperations(workload.allowanceIssuesPerSecond()),
         index -> HistoryClock.toMicros(index / workload.allowanceIssuesPerSecond()),
-        (index, scheduledMicros) ->
-            issuer
-                .issueAllowance(firstAllowance + index)
-                .thenRun(
-                    () ->
-                        statistics.recordAllowanceLatency(
-                            HistoryClock.getMicros() - scheduledMicros)),
+        (index, scheduledMicros) -> phones.startRequester(firstAllowance + index, scheduledMicros),
         failure -> violations.add(Check.ESCROW, failure));
   }
 

@@ -8,7 +8,7 @@ import org.offpay.bench.workload.Workload;
 
 /**
  * The allowances of a run, by index: first one per payer (with the payer's own index), then those
- * that get overspent, then those that are requested under load.
+ * that get overspent, those of idle wallets, and those that are requested under load.
  */
 public final class AllowanceTable {
   private final IntArrayList wallets = new IntArrayList();

@@ -2,6 +2,7 @@ package org.offpay.bench.plan;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -27,14 +28,19 @@ final class PaymentPlanner {
   private final PaymentTable payments = new PaymentTable();
   private final IntArrayList damagedPayments = new IntArrayList();
   private final IntArrayList overspendGroup = new IntArrayList();
+  private final BitSet sales = new BitSet();
+  private final int firstSellerRank;
   private int overspentAllowanceCount;
   private int unpairedConflict = NO_PAYMENT;
 
-  PaymentPlanner(Workload workload, AllowanceTable allowances, SplittableRandom random) {
+  PaymentPlanner(
+      Workload workload, PayeeShare payees, AllowanceTable allowances, SplittableRandom random) {
     this.workload = workload;
     this.allowances = allowances;
     this.random = random;
-    sampler = new PaymentSampler(workload, random, 0, 1);
+    sampler = new PaymentSampler(workload, payees, random, 0, 1);
+    int reservedCount = Math.max(payees.sharedCount(), workload.hotPayeeShares().size());
+    firstSellerRank = reservedCount < workload.payeeCount() ? reservedCount : 0;
     invalidFractions = List.copyOf(new EnumMap<>(workload.invalidFractions()).entrySet());
   }
 
@@ -54,6 +60,24 @@ final class PaymentPlanner {
         yield payments.addDamaged(kind);
       }
     };
+  }
+
+  /** Returns the wallet of a payee, which is neither hot nor shared unless all are. */
+  int drawSeller() {
+    return PaymentSampler.getFirstPayee(workload)
+        + random.nextInt(firstSellerRank, workload.payeeCount());
+  }
+
+  /**
+   * Makes {@code seller} the payee of {@code payment}, or of a new one if that is damaged or is
+   * already a sale.
+   */
+  int assignSale(int payment, int seller) {
+    int sale =
+        payments.getKind(payment).isIntact() && !sales.get(payment) ? payment : addValidPayment();
+    sales.set(sale);
+    payments.setPayee(sale, seller);
+    return sale;
   }
 
   /** Links each damaged packet to a valid payment, with equal odds of an earlier or later one. */

@@ -1,7 +1,6 @@
 package org.offpay.bench.plan;
 
 import it.unimi.dsi.fastutil.HashCommon;
-import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.offpay.bench.workload.Workload;
@@ -27,11 +26,16 @@ public final class PaymentSampler {
   private double exhaustedWeight;
 
   public PaymentSampler(Workload workload, SplittableRandom random, int stripe, int stripeCount) {
+    this(workload, PayeeShare.ofAll(workload), random, stripe, stripeCount);
+  }
+
+  PaymentSampler(
+      Workload workload, PayeeShare payees, SplittableRandom random, int stripe, int stripeCount) {
     this.workload = workload;
     this.random = random;
     this.stripe = stripe;
     this.stripeCount = stripeCount;
-    payeeSampler = createPayeeSampler(workload);
+    payeeSampler = new WeightedSampler(payees.weights().length, index -> payees.weights()[index]);
     usedSerialCounts = new short[(workload.payerCount() - stripe + stripeCount - 1) / stripeCount];
     payerSampler = createPayerSampler();
   }
@@ -126,22 +130,5 @@ public final class PaymentSampler {
       }
     } while (value >= count);
     return value;
-  }
-
-  private static WeightedSampler createPayeeSampler(Workload workload) {
-    List<Double> hotShares = workload.payeeCount() == 1 ? List.of() : workload.hotPayeeShares();
-    int hotCount = hotShares.size();
-    double exponent = workload.payeeZipfExponent();
-    double zipfShare = Math.max(0, 1 - hotShares.stream().mapToDouble(Double::doubleValue).sum());
-    double zipfScale =
-        zipfShare
-            / WeightedSampler.createZipf(workload.payeeCount() - hotCount, exponent)
-                .getTotalWeight();
-    return new WeightedSampler(
-        workload.payeeCount(),
-        index ->
-            index < hotCount
-                ? hotShares.get(index)
-                : zipfScale * WeightedSampler.computeZipfWeight(index - hotCount, exponent));
   }
 }

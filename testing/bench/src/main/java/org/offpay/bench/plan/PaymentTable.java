@@ -40,6 +40,10 @@ public final class PaymentTable {
     kinds.set(payment, (short) KINDS.indexOf(kind));
   }
 
+  void setPayee(int payment, int payee) {
+    payees.set(payment, payee);
+  }
+
   void setOriginal(int payment, int original) {
     allowancesOrOriginals.set(payment, original);
   }

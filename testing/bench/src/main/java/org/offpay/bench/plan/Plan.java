@@ -11,7 +11,9 @@ import org.offpay.bench.workload.Workload;
  * @param setupAllowanceCount allowances from this index on are requested during the timed run
  * @param firstPackets for each payment, the index of its first packet; the last element is the
  *     packet count
- * @param readWallets the wallet of each timed balance read
+ * @param readWallets the wallet of each timed read; those of {@code phones} come last, as do their
+ *     allowances
+ * @param sharedPayeeCount the first payees, which other generators pay too
  */
 public record Plan(
     Workload workload,
@@ -21,11 +23,23 @@ public record Plan(
     PaymentTable payments,
     int[] firstPackets,
     UploadSchedule timedUploads,
-    int[] readWallets) {
+    int[] readWallets,
+    PhoneTable phones,
+    int sharedPayeeCount) {
   private static final long SPARE_FUNDS = 1_000;
 
   public int getPacketCount() {
     return firstPackets[payments.size()];
+  }
+
+  public boolean isSharedPayee(int wallet) {
+    int rank = wallet - PaymentSampler.getFirstPayee(workload);
+    return rank >= 0 && rank < sharedPayeeCount;
+  }
+
+  /** Returns how many wallets set-up registers, the idle holders of allowances included. */
+  public int getWalletCount() {
+    return workload.walletCount() + workload.history().liveAllowances();
   }
 
   /** Returns whether a payment settles before the timed run. Those come first in the table. */
@@ -47,13 +61,13 @@ public record Plan(
         < workload.hpkeFraction();
   }
 
-  /** Returns the wallet index of the payer of an intact payment. */
   /** Returns whether {@code payment} is intact and its allowance expires during the run. */
   public boolean isExpiringPayment(int payment) {
     return payments.getKind(payment).isIntact()
         && allowances.isExpiring(payments.getAllowance(payment));
   }
 
+  /** Returns the wallet index of the payer of an intact payment. */
   public int getPayer(int payment) {
     return allowances.getWallet(payments.getAllowance(payment));
   }

@@ -1,10 +1,12 @@
 package org.offpay.bench.plan;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.offpay.bench.workload.PaymentKind;
 import org.offpay.bench.workload.Workload;
@@ -25,11 +27,16 @@ public final class Planner {
   private final PaymentTable payments;
   private final UploadSchedule timedUploads;
 
-  private Planner(Workload workload) {
+  private final int sharedPayeeCount;
+  private final BitSet blockedWallets = new BitSet();
+
+  private Planner(Workload workload, PayeeShare payees) {
+    sharedPayeeCount = payees.sharedCount();
     this.workload = workload;
     random = new SplittableRandom(workload.seed());
     allowances = new AllowanceTable(workload, random.split());
-    PaymentPlanner paymentPlanner = new PaymentPlanner(workload, allowances, random.split());
+    PaymentPlanner paymentPlanner =
+        new PaymentPlanner(workload, payees, allowances, random.split());
     for (int payment = 0; payment < workload.history().settledPayments(); payment++) {
       paymentPlanner.addValidPayment();
     }
@@ -39,19 +46,30 @@ public final class Planner {
 
   /** Plans a workload, or throws an {@link IllegalArgumentException} if it cannot be met. */
   public static Plan createPlan(Workload workload) {
-    return createPlan(workload, false);
+    return createPlan(workload, PayeeShare.ofAll(workload));
   }
 
-  /**
-   * Like {@link #createPlan(Workload)}; payees that other generators share request no allowance.
-   */
-  public static Plan createPlan(Workload workload, boolean arePayeesShared) {
-    return new Planner(workload).buildPlan(arePayeesShared);
+  /** Plans one generator's share of a workload. */
+  public static Plan createPlan(Workload workload, PayeeShare payees) {
+    return new Planner(workload, payees).buildPlan();
   }
 
-  private Plan buildPlan(boolean arePayeesShared) {
+  private Plan buildPlan() {
+    int firstIdleWallet = PaymentSampler.getFirstPayee(workload) + workload.payeeCount();
+    int endIdleWallet = firstIdleWallet + workload.history().liveAllowances();
+    IntStream.range(firstIdleWallet, endIdleWallet).forEach(this::addUnspentAllowance);
     int setupAllowanceCount = allowances.size();
-    int activeWalletCount = addTimedAllowances(arePayeesShared);
+    blockWallets(firstIdleWallet, endIdleWallet);
+    int activeWalletCount = countActiveWallets(endIdleWallet);
+    IntSupplier requestingWallets = shuffleRequestingWallets(activeWalletCount);
+    for (int count = workload.countOperations(workload.allowanceIssuesPerSecond());
+        count > 0;
+        count--) {
+      addUnspentAllowance(requestingWallets.getAsInt());
+    }
+    int[] firstPackets = assignPackets();
+    IntArrayList readWallets = IntArrayList.wrap(drawReadWallets());
+    PhoneTable phones = planPhones(readWallets, requestingWallets);
     checkAllowancesPerWallet(activeWalletCount);
     return new Plan(
         workload,
@@ -59,9 +77,11 @@ public final class Planner {
         allowances,
         setupAllowanceCount,
         payments,
-        assignPackets(),
+        firstPackets,
         timedUploads,
-        drawReadWallets());
+        readWallets.toIntArray(),
+        phones,
+        sharedPayeeCount);
   }
 
   private void checkAllowancesPerWallet(int activeWalletCount) {
@@ -69,7 +89,7 @@ public final class Planner {
     for (int allowance = 0; allowance < allowances.size(); allowance++) {
       if (++counts[allowances.getWallet(allowance)] > Limits.MAX_LIVE_ALLOWANCES_PER_WALLET) {
         throw new IllegalArgumentException(
-            ("allowance_issues_per_s and invalid_fractions.overspend give a wallet over %d"
+            ("allowance_issues_per_s, synchronization.top_up_fraction and invalid_fractions.overspend give a wallet over %d"
                     + " allowances, the ledger's limit; raise wallet_count (%d) or payer_count (%d)")
                 .formatted(
                     Limits.MAX_LIVE_ALLOWANCES_PER_WALLET,
@@ -93,48 +113,105 @@ public final class Planner {
     return firstPackets;
   }
 
-  /** Adds the allowances that are requested under load and returns the active wallet count. */
-  private int addTimedAllowances(boolean arePayeesShared) {
-    double rate = workload.allowanceIssuesPerSecond();
-    BitSet blocked = findBlockedWallets();
-    int tradingWalletCount = PaymentSampler.getFirstPayee(workload) + workload.payeeCount();
-    blocked.set(workload.payerCount(), tradingWalletCount, arePayeesShared);
-    double requiredCount = blocked.cardinality() + rate * REQUESTING_WALLET_INTERVAL_SECONDS;
-    int activeWalletCount =
-        Math.max(
-            tradingWalletCount, (int) Math.min(workload.walletCount(), Math.ceil(requiredCount)));
-    int[] wallets =
-        IntStream.range(0, activeWalletCount).filter(wallet -> !blocked.get(wallet)).toArray();
-    IntArrays.shuffle(wallets, new Random(random.nextLong()));
-    if (rate > 0 && wallets.length == 0) {
-      throw new IllegalArgumentException(
-          "allowance_issues_per_s needs a wallet that commits no overspend or"
-              + " serial_conflict; raise wallet_count ("
-              + workload.walletCount()
-              + ")");
-    }
-    int requestCount = countOperations(rate);
-    for (int index = 0; index < requestCount; index++) {
-      int wallet = wallets[index % wallets.length];
-      allowances.add(wallet, PaymentSampler.MAX_AMOUNT, workload.serialsPerAllowance(), false);
-    }
-    return activeWalletCount;
+  private int addUnspentAllowance(int wallet) {
+    return allowances.add(wallet, PaymentSampler.MAX_AMOUNT, workload.serialsPerAllowance(), false);
   }
 
-  /** Returns the wallets that the bank blocks from new allowances, because they commit fraud. */
-  private BitSet findBlockedWallets() {
-    BitSet blocked = new BitSet();
+  /** Excludes from new allowances the wallets that commit fraud, are shared or stay idle. */
+  private void blockWallets(int firstIdleWallet, int endIdleWallet) {
     for (int payment = 0; payment < payments.size(); payment++) {
       PaymentKind kind = payments.getKind(payment);
       if (kind == PaymentKind.OVERSPEND || kind == PaymentKind.SERIAL_CONFLICT) {
-        blocked.set(allowances.getWallet(payments.getAllowance(payment)));
+        blockedWallets.set(allowances.getWallet(payments.getAllowance(payment)));
       }
     }
-    return blocked;
+    int firstPayee = PaymentSampler.getFirstPayee(workload);
+    blockedWallets.set(firstPayee, firstPayee + sharedPayeeCount);
+    blockedWallets.set(firstIdleWallet, endIdleWallet);
+  }
+
+  private int countActiveWallets(int endIdleWallet) {
+    double topUpRate =
+        workload.synchronization().topUpFraction()
+            * timedUploads.getRequestCount()
+            / workload.getDurationSeconds();
+    double requiredCount =
+        blockedWallets.cardinality()
+            + (workload.allowanceIssuesPerSecond() + topUpRate)
+                * REQUESTING_WALLET_INTERVAL_SECONDS;
+    int walletCount = workload.walletCount() + workload.history().liveAllowances();
+    return Math.max(endIdleWallet, (int) Math.min(walletCount, Math.ceil(requiredCount)));
+  }
+
+  /** Returns an endless cycle of the wallets that can request an allowance. */
+  private IntSupplier shuffleRequestingWallets(int activeWalletCount) {
+    int[] wallets =
+        IntStream.range(0, activeWalletCount)
+            .filter(wallet -> !blockedWallets.get(wallet))
+            .toArray();
+    IntArrays.shuffle(wallets, new Random(random.nextLong()));
+    if (wallets.length == 0
+        && workload.allowanceIssuesPerSecond() + workload.synchronization().topUpFraction() > 0) {
+      throw new IllegalArgumentException(
+          "allowance_issues_per_s and synchronization.top_up_fraction need a wallet that commits no overspend or serial_conflict; raise wallet_count ("
+              + workload.walletCount()
+              + ")");
+    }
+    return IntStream.iterate(0, index -> (index + 1) % wallets.length)
+            .map(index -> wallets[index])
+            .iterator()
+        ::nextInt;
+  }
+
+  /**
+   * A phone is that of its seller, of the hottest payee, or of the payer of one of its packets. A
+   * wallet that cannot top up, or that has done so, leaves the top-up to another.
+   */
+  private PhoneTable planPhones(IntArrayList readWallets, IntSupplier requestingWallets) {
+    Workload.Synchronization shares = workload.synchronization();
+    PhoneTable phones = PhoneTable.createEmpty(timedUploads.getRequestCount());
+    BitSet exhaustedWallets = (BitSet) blockedWallets.clone();
+    for (int request = 0; request < timedUploads.getRequestCount(); request++) {
+      boolean readsBalance = random.nextDouble() < shares.balanceFraction();
+      boolean topsUp = random.nextDouble() < shares.topUpFraction();
+      boolean isSeller = timedUploads.getSeller(request) != UploadSchedule.NO_SELLER;
+      if (timedUploads.isHangup(request) || !(readsBalance || topsUp || isSeller)) {
+        continue;
+      }
+      boolean isHotPayee = readsBalance && random.nextDouble() < workload.hotPayeeReadFraction();
+      int wallet =
+          isSeller
+              ? timedUploads.getSeller(request)
+              : isHotPayee ? PaymentSampler.getFirstPayee(workload) : findPayer(request);
+      if (topsUp) {
+        int requester = exhaustedWallets.get(wallet) ? requestingWallets.getAsInt() : wallet;
+        exhaustedWallets.set(requester);
+        phones.allowances()[request] = addUnspentAllowance(requester);
+        wallet = isSeller || isHotPayee ? wallet : requester;
+      }
+      phones.wallets()[request] = wallet;
+      if (readsBalance) {
+        phones.balanceReads()[request] = readWallets.size();
+        readWallets.add(wallet);
+      }
+      if (isSeller) {
+        phones.statementReads()[request] = readWallets.size();
+        readWallets.add(wallet);
+      }
+    }
+    return phones;
+  }
+
+  private int findPayer(int request) {
+    int payment =
+        payments.getOriginal(timedUploads.getPayment(timedUploads.getFirstUpload(request)));
+    return payment == PaymentTable.NO_ORIGINAL
+        ? random.nextInt(workload.payerCount())
+        : allowances.getWallet(payments.getAllowance(payment));
   }
 
   private int[] drawReadWallets() {
-    int[] wallets = new int[countOperations(workload.balanceReadsPerSecond())];
+    int[] wallets = new int[workload.countOperations(workload.balanceReadsPerSecond())];
     int firstRequest = 0;
     int endRequest = 0;
     for (int read = 0; read < wallets.length; read++) {
@@ -171,9 +248,5 @@ public final class Planner {
     return random.nextBoolean() && payee != PaymentSampler.getFirstPayee(workload)
         ? payee
         : allowances.getWallet(payments.getAllowance(payment));
-  }
-
-  private int countOperations(double ratePerSecond) {
-    return (int) Math.ceil(ratePerSecond * workload.getDurationSeconds() - 1e-6);
   }
 }

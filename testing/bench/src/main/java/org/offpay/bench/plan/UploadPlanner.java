@@ -1,5 +1,7 @@
 package org.offpay.bench.plan;
 
+import static org.offpay.bench.history.HistoryClock.MICROS_PER_SECOND;
+
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import java.util.SplittableRandom;
 import org.offpay.bench.workload.Workload;
@@ -30,6 +32,8 @@ final class UploadPlanner {
   private final LongHeapPriorityQueue reservedUploads = new LongHeapPriorityQueue();
   private int uploadCount;
   private int requestEndUpload;
+  private int salesEndUpload;
+  private int seller;
   private long lastFirstCopyMicros;
 
   UploadPlanner(Workload workload, PaymentPlanner paymentPlanner, SplittableRandom random) {
@@ -126,10 +130,18 @@ final class UploadPlanner {
     if (uploadCount == requestEndUpload) {
       boolean isSlow = random.nextDouble() < workload.uplink().slowFraction();
       boolean isHangup = random.nextDouble() < workload.uplink().hangupFraction();
-      schedule.addRequest(uploadCount, entry >>> PAYMENT_BITS, isSlow, isHangup);
-      requestEndUpload += drawRequestSize(secondEndUpload - uploadCount);
+      double sellerFraction = workload.synchronization().sellerFraction();
+      boolean isSeller = !isHangup && sellerFraction > 0 && random.nextDouble() < sellerFraction;
+      seller = isSeller ? paymentPlanner.drawSeller() : UploadSchedule.NO_SELLER;
+      schedule.addRequest(uploadCount, entry >>> PAYMENT_BITS, isSlow, isHangup, seller);
+      salesEndUpload = uploadCount + (isSeller ? workload.synchronization().sellerPackets() : 0);
+      requestEndUpload =
+          Math.max(salesEndUpload, uploadCount + drawRequestSize(secondEndUpload - uploadCount));
     }
-    uploadPayments[uploadCount++] = (int) (entry & ((1 << PAYMENT_BITS) - 1));
+    int payment = (int) (entry & ((1 << PAYMENT_BITS) - 1));
+    uploadPayments[uploadCount] =
+        uploadCount < salesEndUpload ? paymentPlanner.assignSale(payment, seller) : payment;
+    uploadCount++;
   }
 
   /** A request ends with its second unless that would make it smaller than the minimum. */

@@ -6,11 +6,14 @@ import java.util.BitSet;
 
 /** Uploads in send order, grouped into requests. All packets of a request share its send time. */
 public final class UploadSchedule {
+  static final int NO_SELLER = -1;
+
   private static final int UNTIMED_PACKETS_PER_REQUEST = 256;
 
   private final int[] payments;
   private final IntArrayList firstUploads = new IntArrayList();
   private final LongArrayList sendMicros = new LongArrayList();
+  private final IntArrayList sellers = new IntArrayList();
   private final BitSet slowRequests = new BitSet();
   private final BitSet hangups = new BitSet();
 
@@ -25,16 +28,25 @@ public final class UploadSchedule {
   public static UploadSchedule createUntimed(int[] payments) {
     UploadSchedule schedule = new UploadSchedule(payments);
     for (int upload = 0; upload < payments.length; upload += UNTIMED_PACKETS_PER_REQUEST) {
-      schedule.addRequest(upload, 0, false, false);
+      schedule.addRequest(upload, 0, false, false, NO_SELLER);
     }
     return schedule;
   }
 
-  void addRequest(int firstUpload, long requestSendMicros, boolean isSlow, boolean isHangup) {
+  void addRequest(
+      int firstUpload, long requestSendMicros, boolean isSlow, boolean isHangup, int seller) {
     slowRequests.set(getRequestCount(), isSlow);
     hangups.set(getRequestCount(), isHangup);
     firstUploads.add(firstUpload);
     sendMicros.add(requestSendMicros);
+    sellers.add(seller);
+  }
+
+  /**
+   * Returns the wallet of the seller whose sales come first in a request, or {@link #NO_SELLER}.
+   */
+  int getSeller(int request) {
+    return sellers.getInt(request);
   }
 
   void setSealIndex(int upload, int sealIndex) {

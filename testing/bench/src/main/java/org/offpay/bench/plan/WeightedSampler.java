@@ -1,7 +1,7 @@
 package org.offpay.bench.plan;
 
-import java.util.SplittableRandom;
 import java.util.function.IntToDoubleFunction;
+import java.util.random.RandomGenerator;
 
 /** Draws an index with probability proportional to its weight. */
 public final class WeightedSampler {
@@ -35,7 +35,7 @@ public final class WeightedSampler {
   }
 
   /** Returns the first index whose cumulative weight exceeds a uniform draw. */
-  public int drawIndex(SplittableRandom random) {
+  public int drawIndex(RandomGenerator random) {
     double target = random.nextDouble(getTotalWeight());
     int low = 0;
     int high = cumulativeWeights.length - 1;

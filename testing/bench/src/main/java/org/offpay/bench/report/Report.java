@@ -101,6 +101,7 @@ public record Report(
         Locale.ROOT,
         """
         PASSED %s
+          phones        %,d (%,.0f/s), %s
           uploads       %,d (%,.0f/s), %s
           new payments  %,d (%,.0f/s)
           sealed with   tickets %.1f%%, HPKE %.1f%%
@@ -111,6 +112,9 @@ public record Report(
           exempted      %s
         """,
         workload.name(),
+        traffic.phoneLatencyMs().count(),
+        traffic.phonesPerSecond(),
+        formatLatency(traffic.phoneLatencyMs()),
         traffic.uploadCount(),
         traffic.uploadsPerSecond(),
         formatLatency(traffic.uploadLatencyMs()),

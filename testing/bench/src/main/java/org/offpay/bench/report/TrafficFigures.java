@@ -7,6 +7,7 @@ import java.util.List;
  * Throughput and latency as the clients saw them.
  *
  * @param windowSeconds from the first scheduled send to the last verdict on a fast link
+ * @param phonesPerSecond the uploading phones on fast links that got all that they asked for
  * @param ticketShare the share of the uploads that a ticket sealed
  * @param datagramShare the share of the uploads whose verdict came in a datagram
  * @param generatorLagMs how late the generator started requests; it is part of their latency
@@ -16,6 +17,7 @@ public record TrafficFigures(
     long newPaymentCount,
     @JsonProperty("uploads_per_s") double uploadsPerSecond,
     @JsonProperty("new_payments_per_s") double newPaymentsPerSecond,
+    @JsonProperty("phones_per_s") double phonesPerSecond,
     @JsonProperty("window_s") double windowSeconds,
     long retryCount,
     double ticketShare,
@@ -23,6 +25,7 @@ public record TrafficFigures(
     double datagramShare,
     double httpsShare,
     DatagramCounts datagrams,
+    Percentiles phoneLatencyMs,
     Percentiles uploadLatencyMs,
     Percentiles readLatencyMs,
     Percentiles allowanceLatencyMs,
@@ -32,6 +35,14 @@ public record TrafficFigures(
   /** A latency distribution in milliseconds; all zero if {@code count} is. */
   public record Percentiles(double p50, double p99, double p999, double max, long count) {}
 
-  /** The uploads that were scheduled in one second of the timed run. */
-  public record Second(int second, long uploadCount, @JsonProperty("p99_ms") double p99Millis) {}
+  /**
+   * What was scheduled in one second of the timed run, and the new payments whose receipts bear it.
+   */
+  public record Second(
+      int second,
+      long uploadCount,
+      @JsonProperty("p99_ms") double p99Millis,
+      @JsonProperty("phone_p99_ms") double phoneP99Millis,
+      @JsonProperty("read_p99_ms") double readP99Millis,
+      long settledCount) {}
 }

@@ -19,25 +19,36 @@ import org.offpay.bench.report.TrafficFigures.Second;
 public final class TrafficStatistics {
   private static final int SIGNIFICANT_DIGITS = 3;
 
+  /** Enough for a plot, at an eighth of the memory. */
+  private static final int TIMELINE_DIGITS = 2;
+
+  /** The timeline continues at most this long after the phases, whatever time a receipt has. */
+  private static final int MAX_DRAIN_SECONDS = 3600;
+
+  private final Histogram phoneLatencies = createHistogram();
   private final Histogram readLatencies = createHistogram();
   private final Histogram allowanceLatencies = createHistogram();
   private final Histogram generatorLags = createHistogram();
   private final List<Histogram> uploadLatenciesBySecond;
+  private final List<Histogram> phoneLatenciesBySecond;
+  private final List<Histogram> readLatenciesBySecond;
   private final long[] uploadCountsBySecond;
-  private long newPaymentCount;
+  private long[] settledCountsBySecond;
+
   private long ticketUploadCount;
   private long hpkeUploadCount;
   private long retryCount;
   private DatagramCounts datagrams = new DatagramCounts(0, 0, 0, 0, 0);
   private long firstSendMicros = HistoryClock.NEVER;
   private long lastVerdictMicros;
+  private long lastPhoneMicros;
 
   public TrafficStatistics(double durationSeconds) {
     uploadCountsBySecond = new long[(int) Math.ceil(durationSeconds)];
-    uploadLatenciesBySecond =
-        Stream.generate(TrafficStatistics::createHistogram)
-            .limit(uploadCountsBySecond.length)
-            .toList();
+    settledCountsBySecond = new long[uploadCountsBySecond.length];
+    uploadLatenciesBySecond = createHistograms(uploadCountsBySecond.length, SIGNIFICANT_DIGITS);
+    phoneLatenciesBySecond = createHistograms(uploadCountsBySecond.length, TIMELINE_DIGITS);
+    readLatenciesBySecond = createHistograms(uploadCountsBySecond.length, TIMELINE_DIGITS);
   }
 
   /** For deserialization, which then sets every field. */
@@ -57,20 +68,37 @@ public final class TrafficStatistics {
     lastVerdictMicros = Math.max(lastVerdictMicros, endMicros);
   }
 
-  public synchronized void recordReadLatency(long micros) {
-    readLatencies.recordValue(micros);
+  public synchronized void recordPhone(long sendMicros, long endMicros) {
+    phoneLatencies.recordValue(endMicros - sendMicros);
+    phoneLatenciesBySecond.get(toSecond(sendMicros)).recordValue(endMicros - sendMicros);
+    lastPhoneMicros = Math.max(lastPhoneMicros, endMicros);
   }
 
-  public synchronized void recordAllowanceLatency(long micros) {
-    allowanceLatencies.recordValue(micros);
+  public synchronized void recordRead(long sendMicros, long endMicros) {
+    readLatencies.recordValue(endMicros - sendMicros);
+    readLatenciesBySecond.get(toSecond(sendMicros)).recordValue(endMicros - sendMicros);
+  }
+
+  public synchronized void recordAllowance(long sendMicros, long endMicros) {
+    allowanceLatencies.recordValue(endMicros - sendMicros);
   }
 
   public synchronized void recordGeneratorLag(long micros) {
     generatorLags.recordValue(micros);
   }
 
-  public synchronized void countNewPayments(long count) {
-    newPaymentCount += count;
+  public synchronized void countNewPayments(long settlementMicros, long count) {
+    int second =
+        (int)
+            Math.max(
+                0,
+                Math.min(
+                    uploadCountsBySecond.length + MAX_DRAIN_SECONDS,
+                    settlementMicros / MICROS_PER_SECOND));
+    if (second >= settledCountsBySecond.length) {
+      settledCountsBySecond = Arrays.copyOf(settledCountsBySecond, second + 1);
+    }
+    settledCountsBySecond[second] += count;
   }
 
   public synchronized void countSeal(boolean hasTicket) {
@@ -91,14 +119,20 @@ public final class TrafficStatistics {
 
   /** Adds the statistics of another generator of the same run. */
   public synchronized void add(TrafficStatistics other) {
+    phoneLatencies.add(other.phoneLatencies);
     readLatencies.add(other.readLatencies);
     allowanceLatencies.add(other.allowanceLatencies);
     generatorLags.add(other.generatorLags);
     for (int second = 0; second < uploadCountsBySecond.length; second++) {
       uploadLatenciesBySecond.get(second).add(other.uploadLatenciesBySecond.get(second));
+      phoneLatenciesBySecond.get(second).add(other.phoneLatenciesBySecond.get(second));
+      readLatenciesBySecond.get(second).add(other.readLatenciesBySecond.get(second));
       uploadCountsBySecond[second] += other.uploadCountsBySecond[second];
     }
-    newPaymentCount += other.newPaymentCount;
+    for (int second = 0; second < other.settledCountsBySecond.length; second++) {
+      countNewPayments(second * MICROS_PER_SECOND, other.settledCountsBySecond[second]);
+    }
+    lastPhoneMicros = Math.max(lastPhoneMicros, other.lastPhoneMicros);
     ticketUploadCount += other.ticketUploadCount;
     hpkeUploadCount += other.hpkeUploadCount;
     retryCount += other.retryCount;
@@ -115,11 +149,15 @@ public final class TrafficStatistics {
         uploadLatencies.getTotalCount() == 0
             ? uploadCountsBySecond.length
             : HistoryClock.toSeconds(lastVerdictMicros - firstSendMicros);
+    long newPaymentCount = Arrays.stream(settledCountsBySecond).sum();
+    double phoneSeconds =
+        Math.max(windowSeconds, HistoryClock.toSeconds(lastPhoneMicros - firstSendMicros));
     return new TrafficFigures(
         uploadCount,
         newPaymentCount,
         uploadCount / windowSeconds,
         newPaymentCount / windowSeconds,
+        phoneLatencies.getTotalCount() / phoneSeconds,
         windowSeconds,
         retryCount,
         (double) ticketUploadCount / Math.max(1, uploadCount),
@@ -127,16 +165,29 @@ public final class TrafficStatistics {
         (double) datagrams.uploadCount() / Math.max(1, uploadCount),
         (double) (uploadCount - datagrams.uploadCount()) / Math.max(1, uploadCount),
         datagrams,
+        computePercentiles(phoneLatencies),
         computePercentiles(uploadLatencies),
         computePercentiles(readLatencies),
         computePercentiles(allowanceLatencies),
         computePercentiles(generatorLags),
-        IntStream.range(0, uploadCountsBySecond.length).mapToObj(this::computeSecond).toList());
+        IntStream.range(0, settledCountsBySecond.length).mapToObj(this::computeSecond).toList());
   }
 
   private Second computeSecond(int second) {
-    double p99Millis = computePercentiles(uploadLatenciesBySecond.get(second)).p99();
-    return new Second(second, uploadCountsBySecond[second], p99Millis);
+    if (second >= uploadCountsBySecond.length) {
+      return new Second(second, 0, 0, 0, 0, settledCountsBySecond[second]);
+    }
+    return new Second(
+        second,
+        uploadCountsBySecond[second],
+        computePercentiles(uploadLatenciesBySecond.get(second)).p99(),
+        computePercentiles(phoneLatenciesBySecond.get(second)).p99(),
+        computePercentiles(readLatenciesBySecond.get(second)).p99(),
+        settledCountsBySecond[second]);
+  }
+
+  private static List<Histogram> createHistograms(int count, int significantDigits) {
+    return Stream.generate(() -> new Histogram(significantDigits)).limit(count).toList();
   }
 
   private int toSecond(long micros) {

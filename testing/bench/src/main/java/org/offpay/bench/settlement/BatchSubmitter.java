@@ -72,10 +72,12 @@ final class BatchSubmitter {
   }
 
   private void checkDecisions(long[] decisions, AtomicLong[] firstDecisions) {
+    int newPaymentCount = 0;
     for (int index = 0; index < decisions.length; index++) {
       Outcome outcome = Decision.unpack(decisions[index]).outcome();
       long firstDecision =
           firstDecisions[index].compareAndExchange(Decision.NONE, decisions[index]);
+      newPaymentCount += firstDecision == Decision.NONE ? 1 : 0;
       if (outcome != Outcome.SETTLED) {
         violations.add(Check.SETTLEMENT, "a valid payment got " + outcome);
       } else if (firstDecision != Decision.NONE && firstDecision != decisions[index]) {
@@ -85,5 +87,6 @@ final class BatchSubmitter {
                 .formatted(Decision.unpack(firstDecision), Decision.unpack(decisions[index])));
       }
     }
+    statistics.countNewPayments(HistoryClock.getMicros() - loadStartMicros, newPaymentCount);
   }
 }

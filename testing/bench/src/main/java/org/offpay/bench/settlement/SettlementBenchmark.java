@@ -50,6 +50,7 @@ public final class SettlementBenchmark {
           "gateway_zipf_exponent",
           "datagram_fraction",
           "uplink.datagram_loss_fraction",
+          "synchronization",
           "balance_reads_per_s",
           "hot_payee_read_fraction",
           "allowance_issues_per_s",
@@ -67,7 +68,7 @@ public final class SettlementBenchmark {
   /** Plans the set-up, or refuses the workload. */
   public SettlementBenchmark(Workload workload, Progress progress) {
     refuseField("resealed_fraction", workload.resealedFraction() > 0);
-    refuseField("history", workload.history().settledPayments() > 0);
+    refuseField("history.settled_payments", workload.history().settledPayments() > 0);
     refuseField("expiring_allowances", workload.expiringAllowances().fraction() > 0);
     refuseField(
         "uplink", workload.uplink().slowFraction() + workload.uplink().hangupFraction() > 0);
@@ -85,7 +86,7 @@ public final class SettlementBenchmark {
     try (ClusterFixture fixture =
         new ClusterFixture(target, GeneratorId.createSingle(), progress)) {
       long[] deposits = setupPlan.computeDeposits(1);
-      GeneratorWallets wallets = fixture.createWallets(workload, deposits, null);
+      GeneratorWallets wallets = fixture.createWallets(setupPlan, deposits, null);
       History history = History.create(setupPlan, wallets.getIds(), deposits);
       new RunPreparation(fixture, wallets, history).prepareLastingPayers();
       List<PaymentStream> streams = createStreams(fixture, wallets, history);
@@ -165,7 +166,7 @@ public final class SettlementBenchmark {
   private void checkPaymentCount(List<PaymentStream> streams, List<ShardFigures> shards) {
     long sentCount = streams.stream().mapToLong(PaymentStream::getPaymentCount).sum();
     long settledCount = shards.stream().mapToLong(ShardFigures::paymentCount).sum();
-    statistics.countNewPayments(sentCount);
+
     if (settledCount != sentCount) {
       violations.add(
           Check.SETTLEMENT,
@@ -180,7 +181,7 @@ public final class SettlementBenchmark {
       List<PaymentStream> streams)
       throws InterruptedException {
     progress.reportStep("reading the final ledger: " + setupPlan.activeWalletCount());
-    wallets.readAllBalances(history.finalReads());
+    fixture.readLedger(history.walletIds(), history.finalReads());
     RunConditions conditions =
         new RunConditions(wallets.getBankClockOffsetMicros(), 0, 0, List.of());
     FinalLedgerCheck check =

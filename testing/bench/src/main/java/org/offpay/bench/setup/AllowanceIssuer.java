@@ -13,6 +13,7 @@ import org.offpay.bench.history.History;
 import org.offpay.bench.history.HistoryClock;
 import org.offpay.bench.http.ClosedLoop;
 import org.offpay.bench.http.GatewayClient;
+import org.offpay.bench.http.PhoneSession;
 import org.offpay.bench.plan.AllowanceTable;
 
 /** Requests the allowances of a plan, one at a time for each wallet. Thread-safe. */
@@ -51,13 +52,18 @@ public final class AllowanceIssuer {
 
   /** Requests an allowance once the wallet's previous request has ended, and records it. */
   public CompletableFuture<IssuedAllowance> issueAllowance(int allowance) {
+    return issueAllowance(allowance, client.openSession(null));
+  }
+
+  /** The same as the next operation of {@code phone}. */
+  public CompletableFuture<IssuedAllowance> issueAllowance(int allowance, PhoneSession phone) {
     int wallet = allowances.getWallet(allowance);
     CompletableFuture<Void> ended = new CompletableFuture<>();
     CompletableFuture<Void> previous = lastRequestByWallet.put(wallet, ended);
     CompletableFuture<IssuedAllowance> result =
         previous == null
-            ? sendRequest(allowance)
-            : previous.thenCompose(unused -> sendRequest(allowance));
+            ? sendRequest(allowance, phone)
+            : previous.thenCompose(unused -> sendRequest(allowance, phone));
     return result.whenComplete(
         (unused, error) -> {
           lastRequestByWallet.remove(wallet, ended);
@@ -65,12 +71,12 @@ public final class AllowanceIssuer {
         });
   }
 
-  private CompletableFuture<IssuedAllowance> sendRequest(int allowance) {
+  private CompletableFuture<IssuedAllowance> sendRequest(int allowance, PhoneSession phone) {
     int wallet = allowances.getWallet(allowance);
     long startMicros = HistoryClock.getMicros();
     AllowanceRequest request = createRequest(allowance, startMicros);
     long sequence = wallets.takeRequestSequence(wallet);
-    return client
+    return phone
         .sendCall(() -> wallets.createCalls(wallet).issueAllowance(request, sequence))
         .thenApply(
             reply -> {

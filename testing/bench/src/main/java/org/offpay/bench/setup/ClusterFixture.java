@@ -12,8 +12,9 @@ import org.offpay.bench.cluster.TargetCluster;
 import org.offpay.bench.group.GeneratorGroup;
 import org.offpay.bench.group.GeneratorId;
 import org.offpay.bench.history.HistoryClock;
+import org.offpay.bench.history.ReadLog;
 import org.offpay.bench.history.SnapshotRead;
-import org.offpay.bench.workload.Workload;
+import org.offpay.bench.plan.Plan;
 import org.offpay.client.BankCalls;
 import org.offpay.crypto.CryptoRoofline;
 import org.offpay.transport.Futures;
@@ -30,6 +31,7 @@ public final class ClusterFixture implements AutoCloseable {
   private final CryptoRoofline cryptoRoofline = new CryptoRoofline();
   private final double cryptoRooflineMicros;
   private Optional<PolicyOverride> policyOverride = Optional.empty();
+  private int exportCount;
   private SnapshotRead baseline = new SnapshotRead(0, 0, 0, 0);
 
   public ClusterFixture(TargetCluster target, GeneratorId generator, Progress progress)
@@ -49,17 +51,15 @@ public final class ClusterFixture implements AutoCloseable {
    *
    * @param retention null keeps the bank's retention
    */
-  public GeneratorWallets createWallets(
-      Workload workload, long[] deposits, @Nullable Duration retention)
+  public GeneratorWallets createWallets(Plan plan, long[] deposits, @Nullable Duration retention)
       throws InterruptedException {
     if (generator.isFirst()) {
-      policyOverride = Optional.of(new PolicyOverride(connection, workload, retention));
+      policyOverride = Optional.of(new PolicyOverride(connection, plan.workload(), retention));
       baseline = takeSnapshot();
     }
     group.waitForAll("connected");
-    GeneratorWallets wallets =
-        new GeneratorWallets(connection, workload, generator, deposits.length);
-    progress.reportStep("registering wallets: " + workload.walletCount());
+    GeneratorWallets wallets = new GeneratorWallets(connection, plan, generator, deposits.length);
+    progress.reportStep("registering wallets: " + plan.getWalletCount());
     wallets.registerAll();
     progress.reportStep("funding wallets: " + deposits.length);
     wallets.depositAll(deposits);
@@ -75,6 +75,24 @@ public final class ClusterFixture implements AutoCloseable {
         HistoryClock.getMicros(),
         totals.balanceTotal() - baseline.balanceTotal(),
         totals.escrowTotal() - baseline.escrowTotal());
+  }
+
+  /**
+   * Reads every wallet from a new snapshot, into a log that is indexed by wallet. All generators
+   * must call this together, because nodes keep only a few snapshots.
+   */
+  public void readLedger(long[] walletIds, ReadLog log) throws InterruptedException {
+    long requestMicros = HistoryClock.getMicros();
+    String step = "export-" + ++exportCount;
+    group.waitForAll(step);
+    long epoch =
+        group.exchangeMaximum(
+            step + "-epoch",
+            generator.isFirst()
+                ? connection.callBank(BankCalls.takeSnapshot()).value().epoch()
+                : 0);
+    new SnapshotReader(walletIds, log, requestMicros, HistoryClock.getMicros())
+        .readWallets(connection.getAdmin().getLedger().getSnapshots(), epoch);
   }
 
   public TargetCluster getTarget() {

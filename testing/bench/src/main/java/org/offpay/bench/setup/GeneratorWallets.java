@@ -14,35 +14,37 @@ import org.offpay.api.bank.RegisteredWallet;
 import org.offpay.api.bank.Registration;
 import org.offpay.api.bank.Transaction;
 import org.offpay.api.bank.TransactionRequest;
-import org.offpay.api.wallet.Consistency;
 import org.offpay.bench.cluster.BankConnection;
 import org.offpay.bench.group.GeneratorId;
-import org.offpay.bench.history.BalanceRead;
 import org.offpay.bench.history.HistoryClock;
-import org.offpay.bench.history.ReadLog;
 import org.offpay.bench.history.RecordArray;
 import org.offpay.bench.http.Attempt;
 import org.offpay.bench.http.ClosedLoop;
-import org.offpay.bench.http.GatewayClient;
 import org.offpay.bench.http.GatewayClient.Reply;
 import org.offpay.bench.plan.PaymentSampler;
+import org.offpay.bench.plan.Plan;
 import org.offpay.bench.workload.Workload;
 import org.offpay.client.BankCalls;
 import org.offpay.client.WalletCalls;
 import org.offpay.crypto.NativeCryptoProvider;
 import org.offpay.protocol.PayeeAddress;
+import org.offpay.protocol.PayeeCertificate;
 import org.offpay.protocol.WalletId;
 import org.offpay.protocol.WalletKey;
 import org.offpay.protocol.crypto.SecretBytes;
 import org.offpay.protocol.crypto.Sha256;
 import org.offpay.protocol.crypto.SignatureWithHint;
 import org.offpay.protocol.crypto.SigningKey;
+import org.offpay.protocol.keys.KeyCertificate;
+import org.offpay.protocol.keys.KeyPurpose;
 import org.offpay.protocol.sync.DatagramToken;
+import org.offpay.protocol.sync.SyncHoldings;
 import org.offpay.protocol.sync.SyncSection;
+import org.offpay.protocol.sync.WalletVersions;
 
 /**
  * The wallets of one generator, by index. Only active wallets get a key. External references and
- * private keys derive from the run id, so the generators of a run register the same payees.
+ * private keys derive from the run id, so the generators of a run register the same shared payees.
  */
 public final class GeneratorWallets {
   private static final int BATCH_SIZE = 2_000;
@@ -50,7 +52,10 @@ public final class GeneratorWallets {
   private static final int MIN_CALLS_IN_FLIGHT = 128;
 
   /** A busy gateway batches for tens of milliseconds, so throughput needs many calls in flight. */
-  private static final int MAX_CALLS_IN_FLIGHT = 2_048;
+  private static final int CALLS_IN_FLIGHT_PER_GATEWAY = 1_024;
+
+  /** One client has this many connections for calls. */
+  private static final int MAX_CALLS_IN_FLIGHT = 3_000;
 
   /** Makes a phone's signatures and hints without a point multiplication for each request. */
   private record KeyPair(SecretBytes privateKey, byte[] publicKey) implements SigningKey {
@@ -71,19 +76,29 @@ public final class GeneratorWallets {
   }
 
   private final BankConnection connection;
-  private final Workload workload;
+  private final Plan plan;
   private final GeneratorId generator;
   private final int firstPayee;
   private final long[] ids;
+  private final long[] identityVersions;
+  private final int signingKeyId;
   private final RecordArray publicKeys;
   private final PayeeAddress[] payeeAddresses;
   private final AtomicIntegerArray requestSequences;
   private volatile long bankClockOffsetMicros;
 
   public GeneratorWallets(
-      BankConnection connection, Workload workload, GeneratorId generator, int activeWalletCount) {
+      BankConnection connection, Plan plan, GeneratorId generator, int activeWalletCount) {
     this.connection = connection;
-    this.workload = workload;
+    this.plan = plan;
+    Workload workload = plan.workload();
+    signingKeyId =
+        connection
+            .fetchKeys()
+            .findCurrentKey(KeyPurpose.SIGNING, System.currentTimeMillis())
+            .map(KeyCertificate::keyId)
+            .orElse(0);
+    identityVersions = new long[activeWalletCount];
     this.generator = generator;
     firstPayee = PaymentSampler.getFirstPayee(workload);
     ids = new long[activeWalletCount];
@@ -93,7 +108,7 @@ public final class GeneratorWallets {
   }
 
   public void registerAll() throws InterruptedException {
-    runBatches(0, workload.walletCount(), this::registerBatch);
+    runBatches(0, plan.getWalletCount(), this::registerBatch);
   }
 
   /** Deposits a positive amount into each active wallet. */
@@ -112,7 +127,7 @@ public final class GeneratorWallets {
     return ids;
   }
 
-  public boolean isPayee(int wallet) {
+  private boolean isPayee(int wallet) {
     return wallet >= firstPayee && wallet < firstPayee + payeeAddresses.length;
   }
 
@@ -128,9 +143,23 @@ public final class GeneratorWallets {
     return (HistoryClock.getMicros() + bankClockOffsetMicros) / MICROS_PER_MILLI;
   }
 
-  /** Returns this generator's share of the calls that set-up and the audit keep in flight. */
+  /** Returns the version of the payee certificate that the wallet's phone holds. */
+  public long getIdentityVersion(int wallet) {
+    return identityVersions[wallet];
+  }
+
+  /** Returns the key that signed the phones' certificates and allowances. */
+  public int getSigningKeyId() {
+    return signingKeyId;
+  }
+
+  /** Returns this generator's share of the calls that set-up keeps in flight. */
   int getMaxCallsInFlight() {
-    return Math.max(MIN_CALLS_IN_FLIGHT, MAX_CALLS_IN_FLIGHT / generator.count());
+    int count =
+        CALLS_IN_FLIGHT_PER_GATEWAY
+            * connection.getTopology().gateways().size()
+            / generator.count();
+    return Math.max(MIN_CALLS_IN_FLIGHT, Math.min(MAX_CALLS_IN_FLIGHT, count));
   }
 
   long takeRequestSequence(int wallet) {
@@ -158,59 +187,24 @@ public final class GeneratorWallets {
         connection.getBankId(), new WalletId(ids[wallet]), key, getBankTimeMillis());
   }
 
-  /** Reads a balance as a phone does, in a sync message. */
-  public CompletableFuture<BalanceRead> synchronizeBalance(GatewayClient client, int wallet) {
-    return client
-        .readBalance(token -> signBalanceSection(wallet, token))
-        .thenApply(
-            reply ->
-                createRead(
-                    wallet, reply.attempt(), reply.value().balance(), reply.value().escrow()));
-  }
-
-  private SyncSection signBalanceSection(int wallet, @Nullable DatagramToken token) {
+  /** Signs a section for a datagram under {@code token}, or for HTTPS with {@code holdings}. */
+  public SyncSection signSection(
+      int wallet,
+      boolean readsStatus,
+      SyncSection.BalanceRead balanceRead,
+      @Nullable DatagramToken token,
+      @Nullable SyncHoldings holdings) {
     WalletCalls calls = createCalls(wallet);
+    long expiresAtMillis = calls.bankTimeMillis() + PublicEndpoints.MAX_REQUEST_LIFETIME_MILLIS / 2;
     return new SyncSection.Claims(
-            calls.wallet(),
-            getPublicKey(wallet),
-            calls.bankTimeMillis() + PublicEndpoints.MAX_REQUEST_LIFETIME_MILLIS / 2,
-            /* readsStatus= */ false,
-            SyncSection.BalanceRead.STRONG)
-        .sign(calls.bankId(), calls.key(), token, null);
-  }
-
-  private CompletableFuture<BalanceRead> readBalance(GatewayClient client, int wallet) {
-    return client
-        .sendCall(() -> createCalls(wallet).getBalance(Consistency.STRONG))
-        .thenApply(
-            reply ->
-                createRead(
-                    wallet, reply.attempt(), reply.value().balance(), reply.value().escrow()));
-  }
-
-  private static BalanceRead createRead(int wallet, Attempt attempt, long balance, long escrow) {
-    return new BalanceRead(
-        wallet, attempt.gateway(), attempt.startMicros(), attempt.endMicros(), balance, escrow);
-  }
-
-  /** Reads {@code wallets} in a closed loop, into a log that is indexed by wallet. */
-  public void readBalances(int[] wallets, ReadLog log) throws InterruptedException {
-    ClosedLoop.runTasks(
-        wallets.length,
-        getMaxCallsInFlight(),
-        index ->
-            readBalance(connection.getPublicClient(), wallets[index])
-                .thenAccept(read -> log.recordRead(read.wallet(), read)));
-  }
-
-  public void readAllBalances(ReadLog log) throws InterruptedException {
-    readBalances(IntStream.range(0, ids.length).toArray(), log);
+            calls.wallet(), getPublicKey(wallet), expiresAtMillis, readsStatus, balanceRead)
+        .sign(calls.bankId(), calls.key(), token, holdings);
   }
 
   private String getExternalReference(int wallet) {
     return "bench-"
         + generator.runId()
-        + (isPayee(wallet)
+        + (plan.isSharedPayee(wallet)
             ? "-payee-" + (wallet - firstPayee)
             : "-" + generator.index() + "-" + wallet);
   }
@@ -221,14 +215,20 @@ public final class GeneratorWallets {
       throws InterruptedException {
     ClosedLoop.runTasks(
         (endWallet - startWallet + BATCH_SIZE - 1) / BATCH_SIZE,
-        Math.max(
-            1,
-            Math.min(MAX_BATCHES_IN_FLIGHT, 2 * Runtime.getRuntime().availableProcessors())
-                / generator.count()),
+        computeMaxBatchesInFlight(),
         batch ->
             CompletableFuture.completedFuture(startWallet + batch * BATCH_SIZE)
                 .thenComposeAsync(
                     start -> sender.apply(start, Math.min(endWallet, start + BATCH_SIZE))));
+  }
+
+  /**
+   * All generators together keep two batches in flight for each shard, or more on a small cluster.
+   */
+  private int computeMaxBatchesInFlight() {
+    int ownLimit = Math.min(MAX_BATCHES_IN_FLIGHT, 2 * Runtime.getRuntime().availableProcessors());
+    int clusterLimit = Math.max(ownLimit, 2 * connection.getTopology().shards().size());
+    return Math.max(1, Math.min(ownLimit, clusterLimit / generator.count()));
   }
 
   private CompletableFuture<Void> registerBatch(int start, int end) {
@@ -242,6 +242,10 @@ public final class GeneratorWallets {
               for (int wallet = start; wallet < Math.min(end, ids.length); wallet++) {
                 RegisteredWallet registered = reply.value().get(wallet - start);
                 ids[wallet] = registered.wallet().value();
+                identityVersions[wallet] =
+                    WalletVersions.computeDigest(
+                        PayeeCertificate.encodeBody(
+                            registered.payeeAddress(), getPublicKey(wallet), "", signingKeyId));
                 if (isPayee(wallet)) {
                   payeeAddresses[wallet - firstPayee] = registered.payeeAddress();
                 }

@@ -32,6 +32,7 @@ public record Workload(
     int requestsPerConnection,
     double gatewayZipfExponent,
     double datagramFraction,
+    Synchronization synchronization,
     List<Phase> phases,
     @JsonProperty("balance_reads_per_s") double balanceReadsPerSecond,
     double hotPayeeReadFraction,
@@ -95,9 +96,24 @@ public record Workload(
     }
   }
 
-  /** Payments that settle before the timed run, and the share of timed uploads that repeat them. */
-  public record SettledHistory(int settledPayments, double replayFraction) {
+  /** The shares of the uploading phones that ask for more than verdicts. They are independent. */
+  public record Synchronization(
+      double balanceFraction, double topUpFraction, double sellerFraction, int sellerPackets) {
+    public Synchronization {
+      checkFraction("synchronization.balance_fraction", balanceFraction);
+      checkFraction("synchronization.top_up_fraction", topUpFraction);
+      checkFraction("synchronization.seller_fraction", sellerFraction);
+      checkRange("synchronization.seller_packets", sellerPackets, 0, MAX_PACKETS_PER_REQUEST);
+    }
+  }
+
+  /**
+   * Payments that settle before the timed run, the share of timed uploads that repeat them, and
+   * further wallets that only hold an allowance.
+   */
+  public record SettledHistory(int settledPayments, double replayFraction, int liveAllowances) {
     public SettledHistory {
+      checkRange("history.live_allowances", liveAllowances, 0, MAX_OPERATION_COUNT);
       checkRange("history.settled_payments", settledPayments, 0, MAX_OPERATION_COUNT);
       checkFraction("history.replay_fraction", replayFraction);
       if (replayFraction > 0 && settledPayments == 0) {
@@ -214,5 +230,10 @@ public record Workload(
             checkFraction("invalid_fractions." + kind.name().toLowerCase(Locale.ROOT), fraction));
     checkShareSum(
         "invalid_fractions", fractions.values().stream().mapToDouble(Double::doubleValue).sum());
+  }
+
+  /** Returns how many operations a constant rate schedules in the timed run. */
+  public int countOperations(double ratePerSecond) {
+    return (int) Math.ceil(ratePerSecond * getDurationSeconds() - 1e-6);
   }
 }

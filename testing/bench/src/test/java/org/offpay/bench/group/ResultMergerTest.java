@@ -181,7 +181,8 @@ class ResultMergerTest {
         new PayeeHistory(
             new long[] {9},
             new long[] {100},
-            new int[] {0, 7, 1000, 10},
+            new PayeeHistory.CreditSeries(new long[] {1000}, new long[] {7}),
+            new PayeeHistory.CreditSeries(new long[] {1010}, new long[] {7}),
             reads,
             List.of(new BalanceRead(0, 0, 9_000_000, 9_000_000, finalBalance, 0)));
     Path reportFile = directory.resolve(index + ".json");
