@@ -3,21 +3,35 @@ package org.offpay.ledger;
 import static org.offpay.ledger.RecordTable.NO_ADDRESS;
 
 import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.offpay.ledger.api.WalletStatus;
 import org.offpay.ledger.store.RowStore;
 
 /**
  * A shard's accounts. They are resident: outside the heap, and written behind. Once their memory is
  * exhausted, further accounts are read from and written to the store, so their number is unlimited.
  * Replicas may differ in which accounts are resident, but not in the rows of a cut.
+ *
+ * <p>A resident account also caches what a top-up needs from the wallet's other rows: its {@link
+ * WalletStanding} and its request sequence. They are unknown until those rows are first used.
  */
 final class Accounts {
+  static final long UNKNOWN_SEQUENCE = -1;
+
+  private static final List<WalletStatus> STATUSES = List.of(WalletStatus.values());
+
+  // The cached status and sequence are stored plus one, so that a new record's zeros are unknown.
+  private static final int STATUS_OFFSET = RecordTable.HEADER_BYTES;
+  private static final int KEY_VERSION_OFFSET = 14;
   private static final int BALANCE_OFFSET = 16;
   private static final int DEPOSIT_TOTAL_OFFSET = 24;
   private static final int WITHDRAWAL_TOTAL_OFFSET = 32;
   private static final int NEXT_SERIAL_OFFSET = 40;
   private static final int RETIRED_SERIAL_OFFSET = 48;
   private static final int TRANSFER_TOTAL_OFFSET = 56;
-  private static final int RECORD_BYTES = 64;
+  private static final int SEQUENCE_OFFSET = 64;
+  private static final int RECORD_BYTES = 72;
 
   private final RowStore rows;
   private final TableMemory memory;
@@ -68,6 +82,49 @@ final class Accounts {
     } else {
       writeRecord(address, account);
       table.markDirty(address);
+    }
+  }
+
+  @Nullable WalletStanding findStanding(long wallet) {
+    int address = table.findFirst(wallet);
+    if (address == NO_ADDRESS) {
+      return null;
+    }
+    ByteBuffer page = table.getPage(address);
+    int offset = table.getOffset(address);
+    int status = page.get(offset + STATUS_OFFSET);
+    return status == 0
+        ? null
+        : new WalletStanding(STATUSES.get(status - 1), page.getChar(offset + KEY_VERSION_OFFSET));
+  }
+
+  /** Has no effect unless the account is resident. */
+  void cacheStanding(long wallet, WalletStanding standing) {
+    int address = table.findFirst(wallet);
+    if (address != NO_ADDRESS) {
+      char keyVersion = (char) standing.keyVersion();
+      int status =
+          keyVersion == standing.keyVersion() ? STATUSES.indexOf(standing.status()) + 1 : 0;
+      table
+          .getPage(address)
+          .put(table.getOffset(address) + STATUS_OFFSET, (byte) status)
+          .putChar(table.getOffset(address) + KEY_VERSION_OFFSET, keyVersion);
+    }
+  }
+
+  /** Returns the sequence of the wallet's latest signed write, or {@link #UNKNOWN_SEQUENCE}. */
+  long findSequence(long wallet) {
+    int address = table.findFirst(wallet);
+    return address == NO_ADDRESS
+        ? UNKNOWN_SEQUENCE
+        : table.getPage(address).getLong(table.getOffset(address) + SEQUENCE_OFFSET) - 1;
+  }
+
+  /** Has no effect unless the account is resident. */
+  void cacheSequence(long wallet, long sequence) {
+    int address = table.findFirst(wallet);
+    if (address != NO_ADDRESS) {
+      table.getPage(address).putLong(table.getOffset(address) + SEQUENCE_OFFSET, sequence + 1);
     }
   }
 

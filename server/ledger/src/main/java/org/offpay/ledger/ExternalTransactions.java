@@ -55,7 +55,7 @@ final class ExternalTransactions {
         ExternalTransaction.Kind.DEPOSIT,
         amount,
         () -> {
-          wallets.getProfile(wallet);
+          wallets.getStanding(wallet);
           CappedTotal deposits = readNetDeposits();
           deposits.requireRemaining(amount, "deposits to one shard");
           deposits.add(amount);

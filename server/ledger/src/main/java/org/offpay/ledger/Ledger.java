@@ -222,7 +222,7 @@ public final class Ledger {
   /** Returns whether the wallet has used the command's sequence, so that it issues nothing new. */
   public boolean isSequenceUsed(IssueAllowance command) {
     return command.authorization().requestSequence()
-        <= callLocked(() -> shard.requests.getLatest(command.wallet())).sequence();
+        <= callLocked(() -> shard.requests.getLatestSequence(command.wallet()));
   }
 
   /** Does part of the work of the next {@link #flush}, and returns how many rows are left to it. */

@@ -251,9 +251,17 @@ final class Registrations {
    * reference. If another shard holds the registration, the gateway has asked that one.
    */
   void replayRefusal(WalletId wallet, String transactionReference, OpenWrites openWrites) {
-    if (wallets.contains(wallet)) {
+    // Most shards have no row that a resolution could replay or close.
+    boolean hasOtherRows =
+        Table.REFUSED_RESOLUTION.mayHaveRows(rows)
+            || Table.OPEN_WRITE.mayHaveRows(rows)
+            || Table.OPEN_REQUEST.mayHaveRows(rows)
+            || Table.CANCELLED_WRITE.mayHaveRows(rows);
+    if ((hasOtherRows || Table.EARLY_WRITE.mayHaveRows(rows)) && wallets.contains(wallet)) {
       String walletReference = wallets.getProfile(wallet).externalReference();
-      if (rows.get(Table.REGISTRATION.createKey(walletReference)) != null) {
+      if ((hasOtherRows
+              || rows.get(createEarlyWriteKey(walletReference, transactionReference)) != null)
+          && rows.get(Table.REGISTRATION.createKey(walletReference)) != null) {
         resolve(new ResolveWalletReference(walletReference, transactionReference), openWrites);
       }
     }

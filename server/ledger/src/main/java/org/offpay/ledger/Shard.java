@@ -117,7 +117,7 @@ final class Shard {
     devices = new Devices(rows, wallets);
     clock.holdExpiryUntil(restore.getPoint().graceEndMillis());
     openWrites = new OpenWrites(rows, format, clock, restore);
-    requests = new WalletRequests(rows, clock, wallets);
+    requests = new WalletRequests(rows, clock, wallets, resident.accounts);
     registrations = new Registrations(number, rows, format, wallets, restore, stored.walletCount());
     keys = new WalletKeys(rows, format, clock, wallets, requests, devices, openWrites);
     feed = new Feed(rows, format, archive, stored.feed());
@@ -300,7 +300,7 @@ final class Shard {
         profile,
         wallets.getAccount(wallet).balance() + ownCredits,
         allowances.getEscrow(wallet),
-        requests.getLatest(wallet).sequence(),
+        requests.getLatestSequence(wallet),
         transfers.getAppliedSequences(),
         clock.getTimeMillis());
   }

@@ -2,6 +2,7 @@ package org.offpay.ledger;
 
 import java.nio.charset.StandardCharsets;
 import org.offpay.ledger.api.BigEndian;
+import org.offpay.ledger.store.RowStore;
 
 /** The tables of a shard. A key is the table's code followed by the listed big-endian fields. */
 enum Table {
@@ -176,6 +177,10 @@ enum Table {
     }
     System.arraycopy(suffix, 0, key, suffixOffset, suffix.length);
     return key;
+  }
+
+  boolean mayHaveRows(RowStore rows) {
+    return rows.mayHaveRows(code);
   }
 
   /** Returns the smallest key after this table. */

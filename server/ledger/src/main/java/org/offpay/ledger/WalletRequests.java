@@ -21,11 +21,13 @@ final class WalletRequests {
   private final RowStore rows;
   private final ShardClock clock;
   private final Wallets wallets;
+  private final Accounts accounts;
 
-  WalletRequests(RowStore rows, ShardClock clock, Wallets wallets) {
+  WalletRequests(RowStore rows, ShardClock clock, Wallets wallets, Accounts accounts) {
     this.rows = rows;
     this.clock = clock;
     this.wallets = wallets;
+    this.accounts = accounts;
   }
 
   record LatestRequest(long sequence, byte[] digest, byte[] reply) {
@@ -51,19 +53,20 @@ final class WalletRequests {
         command, wallet, authorization, /* outboxesFlushed= */ true, command::refusal);
   }
 
+  @SuppressWarnings("unchecked") // The decision has the command's result type.
   private <R> R decideOnce(
       Command<R> command,
       WalletId wallet,
       VerifiedAuthorization authorization,
       boolean outboxesFlushed,
       Supplier<Reply> decision) {
-    requireKeyVersion(wallets.getProfile(wallet), authorization.keyVersion());
-    LatestRequest latest = getLatest(wallet);
+    requireKeyVersion(wallets.getStanding(wallet).keyVersion(), authorization.keyVersion());
     long sequence = authorization.requestSequence();
-    if (latest.matches(authorization)) {
-      return replayReply(command, latest);
-    }
-    if (sequence <= latest.sequence()) {
+    if (sequence <= getLatestSequence(wallet)) {
+      LatestRequest latest = getLatest(wallet);
+      if (latest.matches(authorization)) {
+        return replayReply(command, latest);
+      }
       throw new RefusalException(
           RefusalCode.STALE_REQUEST_SEQUENCE,
           "request_sequence must be greater than " + latest.sequence() + ", but is " + sequence);
@@ -76,11 +79,9 @@ final class WalletRequests {
             && reply instanceof Reply.Refusal refusal
             && refusal.code() == RefusalCode.INSUFFICIENT_FUNDS;
     if (!awaitsFlush) {
-      rows.put(
-          createKey(wallet),
-          Cbor.encode(new LatestRequest(sequence, authorization.requestDigest(), encodedReply)));
+      resetLatest(wallet, new LatestRequest(sequence, authorization.requestDigest(), encodedReply));
     }
-    return ShardCodec.decodeReply(command, encodedReply);
+    return (R) Reply.unwrap(reply);
   }
 
   /** The row has no type, but an allowance and a refund's result never decode as each other. */
@@ -94,13 +95,24 @@ final class WalletRequests {
     }
   }
 
+  /** Usually reads only memory. */
+  long getLatestSequence(WalletId wallet) {
+    long sequence = accounts.findSequence(wallet.value());
+    if (sequence == Accounts.UNKNOWN_SEQUENCE) {
+      sequence = getLatest(wallet).sequence();
+      accounts.cacheSequence(wallet.value(), sequence);
+    }
+    return sequence;
+  }
+
   LatestRequest getLatest(WalletId wallet) {
     LatestRequest latest = Rows.read(rows, createKey(wallet), LatestRequest.class);
     return latest == null ? new LatestRequest(0, Table.NO_VALUE, Table.NO_VALUE) : latest;
   }
 
-  /** Replaces the stored write with that of another key; null starts the sequence again. */
+  /** Replaces the stored write; null starts the sequence again. */
   void resetLatest(WalletId wallet, @Nullable LatestRequest latest) {
+    accounts.cacheSequence(wallet.value(), latest == null ? 0 : latest.sequence());
     if (latest == null) {
       rows.delete(createKey(wallet));
     } else {
@@ -117,10 +129,14 @@ final class WalletRequests {
   }
 
   static void requireKeyVersion(WalletProfile profile, int expectedVersion) {
-    if (profile.keyVersion() != expectedVersion) {
+    requireKeyVersion(profile.keyVersion(), expectedVersion);
+  }
+
+  private static void requireKeyVersion(int keyVersion, int expectedVersion) {
+    if (keyVersion != expectedVersion) {
       throw new RefusalException(
           RefusalCode.STALE_KEY_VERSION,
-          "the wallet's key version is " + profile.keyVersion() + ", not " + expectedVersion);
+          "the wallet's key version is " + keyVersion + ", not " + expectedVersion);
     }
   }
 

@@ -40,21 +40,39 @@ final class Wallets {
   }
 
   boolean contains(WalletId wallet) {
-    return rows.get(Table.PROFILE.createKey(wallet.value())) != null;
+    return accounts.findStanding(wallet.value()) != null || findProfile(wallet) != null;
   }
 
   WalletProfile getProfile(WalletId wallet) {
+    WalletProfile profile = findProfile(wallet);
+    if (profile == null) {
+      throw new RefusalException(
+          RefusalCode.UNKNOWN_WALLET, "wallet " + wallet + " is not registered");
+    }
+    return profile;
+  }
+
+  /** Usually reads only memory. Refuses an unknown wallet. */
+  WalletStanding getStanding(WalletId wallet) {
+    WalletStanding standing = accounts.findStanding(wallet.value());
+    return standing != null ? standing : WalletStanding.of(getProfile(wallet));
+  }
+
+  private @Nullable WalletProfile findProfile(WalletId wallet) {
     if (cachedProfile != null && cachedProfile.wallet().equals(wallet)) {
       return cachedProfile.profile();
     }
     WalletProfile profile =
         Rows.read(rows, Table.PROFILE.createKey(wallet.value()), WalletProfile.class);
-    if (profile == null) {
-      throw new RefusalException(
-          RefusalCode.UNKNOWN_WALLET, "wallet " + wallet + " is not registered");
+    if (profile != null) {
+      cacheProfile(wallet, profile);
     }
-    cachedProfile = new CachedProfile(wallet, profile);
     return profile;
+  }
+
+  private void cacheProfile(WalletId wallet, WalletProfile profile) {
+    cachedProfile = new CachedProfile(wallet, profile);
+    accounts.cacheStanding(wallet.value(), WalletStanding.of(profile));
   }
 
   /** Returns an empty name for an unknown wallet. */
@@ -63,18 +81,18 @@ final class Wallets {
     return profile == null ? "" : profile.displayName();
   }
 
-  /** Returns the profile of a wallet that money may leave. */
-  WalletProfile getUnfrozenProfile(WalletId wallet) {
-    WalletProfile profile = getProfile(wallet);
-    if (profile.status() == WalletStatus.FROZEN) {
+  /** Returns the standing of a wallet that money may leave. */
+  WalletStanding getUnfrozenProfile(WalletId wallet) {
+    WalletStanding standing = getStanding(wallet);
+    if (standing.status() == WalletStatus.FROZEN) {
       throw new RefusalException(RefusalCode.WALLET_FROZEN, "wallet " + wallet + " is frozen");
     }
-    return profile;
+    return standing;
   }
 
   void putProfile(WalletId wallet, WalletProfile profile) {
     profileListener.accept(wallet, profile);
-    cachedProfile = null;
+    cacheProfile(wallet, profile);
     rows.put(Table.PROFILE.createKey(wallet.value()), Cbor.encode(profile));
   }
 
@@ -145,6 +163,10 @@ final class Wallets {
   Account updateAccount(WalletId wallet, UnaryOperator<Account> change) {
     Account previous = getAccount(wallet);
     accounts.put(wallet.value(), change.apply(previous));
+    if (cachedProfile != null && cachedProfile.wallet().equals(wallet)) {
+      // The account may not have existed when the profile was read.
+      accounts.cacheStanding(wallet.value(), WalletStanding.of(cachedProfile.profile()));
+    }
     return previous;
   }
 }

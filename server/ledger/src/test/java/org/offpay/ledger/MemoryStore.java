@@ -85,6 +85,12 @@ final class MemoryStore implements RowStore, Archive {
   }
 
   @Override
+  public boolean mayHaveRows(byte tableCode) {
+    byte[] key = rows.ceilingKey(new byte[] {tableCode});
+    return key != null && key[0] == tableCode;
+  }
+
+  @Override
   public void writeDeferred(byte[] key, byte[] value) {
     deferredRows.put(key, value);
   }

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.offpay.ledger.api.AllowanceTerms;
+import org.offpay.ledger.api.Cbor;
 import org.offpay.ledger.api.Decision;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
@@ -47,7 +49,15 @@ final class TestShard {
   }
 
   static <R> R unwrap(ShardRequest<R> request, Reply reply) {
+    requireJacksonBytes(request);
+    requireJacksonBytes(reply instanceof Reply.Success success ? success.result() : reply);
     return ShardCodec.decodeReply(request, ShardCodec.encodeReply(reply));
+  }
+
+  /** Jackson encodes a list, as one header byte and its elements, without the fast path. */
+  private static void requireJacksonBytes(Object value) {
+    byte[] list = Cbor.encode(List.of(value));
+    assertThat(Cbor.encode(value)).isEqualTo(Arrays.copyOfRange(list, 1, list.length));
   }
 
   static byte[] createBytes(int length, long seed) {

@@ -26,6 +26,11 @@ public final class Cbor {
 
   /** Encodes {@code value}. */
   public static byte[] encode(Object value) {
+    byte[] plain = PlainRecordCodec.tryEncode(value);
+    return plain != null ? plain : encodeWithJackson(value);
+  }
+
+  static byte[] encodeWithJackson(Object value) {
     try {
       return MAPPER.writeValueAsBytes(value);
     } catch (IOException e) {
@@ -39,6 +44,11 @@ public final class Cbor {
   }
 
   static <T> T decode(byte[] bytes, int offset, Class<T> type) {
+    Object plain = PlainRecordCodec.tryDecode(bytes, offset, type);
+    return type.isInstance(plain) ? type.cast(plain) : decodeWithJackson(bytes, offset, type);
+  }
+
+  static <T> T decodeWithJackson(byte[] bytes, int offset, Class<T> type) {
     try {
       T value = MAPPER.readValue(bytes, offset, bytes.length - offset, type);
       if (value == null) {

@@ -15,6 +15,14 @@ public sealed interface Reply {
     }
   }
 
+  /** Returns the result of {@code reply}, or throws its refusal. */
+  static Object unwrap(Reply reply) {
+    if (reply instanceof Refusal refusal) {
+      throw new RefusalException(refusal.code(), refusal.message());
+    }
+    return ((Success) reply).result();
+  }
+
   /** Runs {@code operation} and returns its result or the refusal that it throws. */
   static Reply capture(Supplier<?> operation) {
     try {

@@ -13,6 +13,12 @@ public interface RowStore extends RowReader {
   void delete(byte[] key);
 
   /**
+   * Returns false only if no key starts with {@code tableCode}. Reads only memory. Replicas may
+   * differ in their answers, so it must only save work.
+   */
+  boolean mayHaveRows(byte tableCode);
+
+  /**
    * Writes a row that only a later cut or a restored store has to return, and deletes it if {@code
    * value} is null. A flush calls this for every changed allowance and account, in no order, so it
    * must be cheap. The last write of a key wins. No key goes through both this and {@link #put}

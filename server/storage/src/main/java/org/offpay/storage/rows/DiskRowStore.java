@@ -1,5 +1,6 @@
 package org.offpay.storage.rows;
 
+import java.util.BitSet;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -22,6 +23,9 @@ public final class DiskRowStore implements RowStore {
   private final Generations<RowGeneration> generations;
   private final Cuts cuts = new Cuts();
 
+  /** The tables that have had a row since the store was opened. Many tables are usually empty. */
+  private @Nullable BitSet usedTableCodes;
+
   public DiskRowStore(
       Database database,
       BackgroundWriter writer,
@@ -37,7 +41,15 @@ public final class DiskRowStore implements RowStore {
   }
 
   @Override
+  public boolean mayHaveRows(byte tableCode) {
+    return tableCode < 0 || tableCode == Byte.MAX_VALUE || getUsedTableCodes().get(tableCode);
+  }
+
+  @Override
   public byte @Nullable [] get(byte[] key) {
+    if (!mayHaveRows(key[0])) {
+      return null;
+    }
     for (RowGeneration generation : generations.listNewestFirst()) {
       Optional<byte[]> value = generation.getOverlay().findValue(key);
       if (value != null) {
@@ -54,6 +66,7 @@ public final class DiskRowStore implements RowStore {
 
   @Override
   public void put(byte[] key, byte[] value) {
+    getUsedTableCodes().set(Byte.toUnsignedInt(key[0]));
     getWritableGeneration().writeRow(key, value);
   }
 
@@ -64,6 +77,7 @@ public final class DiskRowStore implements RowStore {
 
   @Override
   public void writeDeferred(byte[] key, byte @Nullable [] value) {
+    getUsedTableCodes().set(Byte.toUnsignedInt(key[0]));
     getWritableGeneration().writeDeferred(key, value);
   }
 
@@ -88,6 +102,24 @@ public final class DiskRowStore implements RowStore {
     if (generations.getActive().getSizeBytes() > 0) {
       generations.freezeActive();
     }
+  }
+
+  /** Reads the store at the first call, so that the constructor cannot fail on a damaged file. */
+  private BitSet getUsedTableCodes() {
+    if (usedTableCodes == null) {
+      BitSet codes = new BitSet();
+      for (byte code = 0; code < Byte.MAX_VALUE; code++) {
+        storedRows.scan(
+            new byte[] {code},
+            new byte[] {(byte) (code + 1)},
+            (key, value) -> {
+              codes.set(key[0]);
+              return false;
+            });
+      }
+      usedTableCodes = codes;
+    }
+    return usedTableCodes;
   }
 
   private RowGeneration getWritableGeneration() {

@@ -1,6 +1,7 @@
 package org.offpay.storage.rows;
 
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.Optional;
@@ -19,6 +20,7 @@ final class PackedRows {
   private static final int OFFSETS_PER_ROW = 3;
   private static final int TOMBSTONE = -1;
   private static final int BYTES_PER_SORT_KEY = 4;
+  private static final int PREFETCH_COUNT = 32;
   private static final int ROW_BITS = 27;
   private static final long ROW_MASK = (1L << ROW_BITS) - 1;
 
@@ -28,6 +30,10 @@ final class PackedRows {
   private int[] offsets = {};
   private int byteCount;
   private int rowCount;
+
+  /** Keeps the compiler from removing the reads of {@link #prefetchRows}. */
+  @SuppressWarnings("UnusedVariable")
+  private int prefetchSink;
 
   /** Appends a row, or a tombstone if {@code value} is null, and returns its index. */
   int addRow(byte[] key, byte @Nullable [] value) {
@@ -39,7 +45,7 @@ final class PackedRows {
     return rowCount++;
   }
 
-  /** Overwrites the value of {@code row} if it has the same length, as a credited account has. */
+  /** Overwrites the value of {@code row} if it has the same length. */
   boolean tryReplaceValue(int row, byte[] value) {
     int valueStart = getOffset(row, KEY_END);
     boolean hasSameLength = getOffset(row, VALUE_END) == valueStart + value.length;
@@ -51,9 +57,17 @@ final class PackedRows {
 
   /** Appends all rows of {@code other}. */
   void addAll(PackedRows other) {
-    for (int row = 0; row < other.rowCount; row++) {
-      addRow(other.getKey(row), other.getValue(row).orElse(null));
+    int base = rowCount * OFFSETS_PER_ROW;
+    int offsetCount = other.rowCount * OFFSETS_PER_ROW;
+    offsets = IntArrays.ensureCapacity(offsets, base + offsetCount);
+    for (int index = 0; index < offsetCount; index++) {
+      int offset = other.offsets[index];
+      offsets[base + index] = offset == TOMBSTONE ? TOMBSTONE : byteCount + offset;
     }
+    bytes = ByteArrays.ensureCapacity(bytes, byteCount + other.byteCount);
+    System.arraycopy(other.bytes, 0, bytes, byteCount, other.byteCount);
+    byteCount += other.byteCount;
+    rowCount += other.rowCount;
   }
 
   long getSizeBytes() {
@@ -79,20 +93,41 @@ final class PackedRows {
 
   /** Writes the last version of each key. Other threads may read meanwhile. */
   void writeSorted(SortedFileWriter writer) {
+    IntArrayList sortedRows = new IntArrayList(rowCount);
     if (rowCount > 0) {
-      writeRange(LongStream.range(0, rowCount).toArray(), 0, rowCount, 0, writer);
+      sortRange(LongStream.range(0, rowCount).toArray(), 0, rowCount, 0, sortedRows);
+    }
+    for (int index = 0; index < sortedRows.size(); index++) {
+      if (index % PREFETCH_COUNT == 0) {
+        prefetchRows(
+            sortedRows.elements(), index, Math.min(index + PREFETCH_COUNT, sortedRows.size()));
+      }
+      int row = sortedRows.getInt(index);
+      writer.writeRow(
+          bytes, getOffset(row, KEY_START), getOffset(row, KEY_END), getOffset(row, VALUE_END));
     }
   }
 
+  /** These reads are independent, so their cache misses overlap. */
+  private void prefetchRows(int[] rows, int fromIndex, int toIndex) {
+    int sum = 0;
+    for (int index = fromIndex; index < toIndex; index++) {
+      int start = getOffset(rows[index], KEY_START);
+      int last = Math.max(start, getOffset(rows[index], VALUE_END) - 1);
+      sum += bytes[start] + bytes[(start + last) >>> 1] + bytes[last];
+    }
+    prefetchSink = sum;
+  }
+
   /**
-   * Writes a range of rows whose keys share {@code prefixLength} bytes. Each sort key is the next
+   * Sorts a range of rows whose keys share {@code prefixLength} bytes. Each sort key is the next
    * bytes of a key followed by its row index, because comparing whole keys misses the CPU's cache.
    */
-  private void writeRange(
-      long[] sortKeys, int start, int end, int prefixLength, SortedFileWriter writer) {
+  private void sortRange(
+      long[] sortKeys, int start, int end, int prefixLength, IntArrayList sortedRows) {
     int lastRow = (int) (sortKeys[end - 1] & ROW_MASK);
     if (end - start == 1 || getKeyLength(lastRow) < prefixLength) {
-      writer.writeRow(getKey(lastRow), getValue(lastRow).orElse(null));
+      sortedRows.add(lastRow);
       return;
     }
     for (int index = start; index < end; index++) {
@@ -102,7 +137,7 @@ final class PackedRows {
     int runStart = start;
     for (int index = start + 1; index <= end; index++) {
       if (index == end || sortKeys[index] >>> ROW_BITS != sortKeys[runStart] >>> ROW_BITS) {
-        writeRange(sortKeys, runStart, index, prefixLength + BYTES_PER_SORT_KEY, writer);
+        sortRange(sortKeys, runStart, index, prefixLength + BYTES_PER_SORT_KEY, sortedRows);
         runStart = index;
       }
     }
