@@ -43,6 +43,7 @@ final class SimulatedCluster {
   final List<NavigableMap<Long, Integer>> cuts = new ArrayList<>();
 
   private final Random random;
+  private final List<SimulatedExpiry> expiries = new ArrayList<>();
   private final double lossProbability;
   private final double repeatProbability;
   private final List<Runnable> messages = new ArrayList<>();
@@ -61,6 +62,7 @@ final class SimulatedCluster {
     repeatProbability = random.nextDouble() * 0.4;
     for (int shard = 0; shard < shardCount; shard++) {
       groups.add(new SimulatedGroup(shard, shardCount, random));
+      expiries.add(new SimulatedExpiry(random));
       cuts.add(new TreeMap<>(Map.of(0L, 0)));
       proposedCommands.add(new ArrayList<>());
       proposedPayments.add(new ArrayList<>());
@@ -140,6 +142,12 @@ final class SimulatedCluster {
   }
 
   private EntryResult commit(int shard, List<Command<?>> commands, List<ScreenedPayment> payments) {
+    SimulatedExpiry expiry = expiries.get(shard);
+    int requiredFormat = commands.stream().mapToInt(Command::getRequiredFormat).max().orElse(0);
+    if (requiredFormat >= EntryFormat.V6) {
+      expiry.endLegacyEntries();
+      commitExpiryCommands(shard);
+    }
     long epoch =
         commands.stream()
             .mapToLong(command -> command instanceof EpochCommand<?> marked ? marked.epoch() : 0)
@@ -148,17 +156,12 @@ final class SimulatedCluster {
     if (epoch > cuts.get(shard).lastKey()) {
       cuts.get(shard).put(epoch, model.getMovementCount());
     }
-    boolean holdsExpiry = random.nextInt(4) == 0;
     SimulatedGroup group = groups.get(shard);
-    int formatVersion =
-        commands.stream()
-            .mapToInt(Command::getRequiredFormat)
-            .reduce(1 + random.nextInt(LogEntryEncoder.LATEST_FORMAT), Math::max);
+    int formatVersion = Math.max(requiredFormat, expiry.drawFormat());
     if (formatVersion >= EntryFormat.V3) {
       model.enableUnloading(shard);
     }
-    LogEntryEncoder entry =
-        TestPayment.startEntry(formatVersion, timeMillis, holdsExpiry, commands);
+    LogEntryEncoder entry = expiry.startEntry(formatVersion, timeMillis, commands);
     payments.forEach(item -> entry.addPayment(item.payment().bytes(), 0, item.matchesAllowance()));
     EntryResult result = group.commit(entry.finishEntry());
     for (int index = 0; index < commands.size(); index++) {
@@ -169,13 +172,32 @@ final class SimulatedCluster {
     for (int index = 0; index < payments.size(); index++) {
       checkDecision(payments.get(index).payment(), result.decisions()[index]);
     }
-    if (!holdsExpiry) {
-      model.advanceExpiry(shard, timeMillis);
-    }
-    while (group.readLeader().isMaintenanceDue()) {
-      group.commit(TestPayment.encodeEntry(timeMillis, true, List.of(), List.of()));
-    }
+    finishExpiry(shard, formatVersion);
+    commitExpiryCommands(shard);
     return result;
+  }
+
+  private void commitExpiryCommands(int shard) {
+    List<Command<?>> commands = expiries.get(shard).drawCommands(timeMillis);
+    if (!commands.isEmpty()) {
+      model.enableUnloading(shard);
+      groups.get(shard).commit(TestPayment.encodeEntry(timeMillis, true, commands, List.of()));
+      finishExpiry(shard, EntryFormat.V6);
+    }
+  }
+
+  /**
+   * Checks the expiry time, and commits ticks until all that it has passed is released and retired.
+   */
+  private void finishExpiry(int shard, int formatVersion) {
+    SimulatedGroup group = groups.get(shard);
+    long expiryMillis = expiries.get(shard).getExpiryMillis();
+    assertThat(group.readLeader().getState().expiryTimeMillis()).isEqualTo(expiryMillis);
+    model.advanceExpiry(shard, expiryMillis);
+    while (group.readLeader().isMaintenanceDue()) {
+      group.commit(
+          TestPayment.startEntry(formatVersion, timeMillis, true, List.of()).finishEntry());
+    }
   }
 
   private void checkDecision(TestPayment payment, long packedDecision) {
