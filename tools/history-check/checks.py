@@ -7,7 +7,7 @@ from dataclasses import replace
 from functools import cache
 
 from conditions import SETTLEMENT_TIMEOUT_US, Conditions, Delivery, Exemption
-from history import Decision, History, Payment, Pending, Upload
+from history import Decision, History, Payment
 from ledger_model import Bounds, LedgerModel, Movement, group_by_wallet
 from sync_checks import check_bank_time, check_datagrams, check_statuses, check_sync_balances
 from write_checks import check_final_answers, check_write_decisions
@@ -63,32 +63,10 @@ def check_settlement_time(model: LedgerModel) -> Iterator[str]:
     for upload in model.history.uploads:
         if upload.outcome and upload.end_us - upload.start_us > SETTLEMENT_TIMEOUT_US:
             shards = model.find_shards(upload.payment_id if upload.intact else None)
-            expired_allowance_id = None
-            if upload.payment_id and is_late_and_undecided(model, upload):
-                expired_allowance_id = model.history.payments_by_id[upload.payment_id].allowance_id
             if upload.end_us > model.conditions.compute_settlement_deadline(
-                upload.start_us, shards, expired_allowance_id
+                upload.start_us, shards
             ):
                 yield f"the verdict took {upload.end_us - upload.start_us} us: {upload}"
-
-
-def is_late_and_undecided(model: LedgerModel, upload: Upload) -> bool:
-    """A late copy either expires, or gets the verdict of one that was sent before it."""
-    if not upload.intact or upload.payment_id is None:
-        return False
-    allowance_id = model.history.payments_by_id[upload.payment_id].allowance_id
-    copies = model.history.intact_copies[upload.payment_id]
-    if any(copy.outcome and copy.end_us < upload.start_us for copy in copies):
-        return False
-    if upload.outcome == "expired":
-        return upload.start_us >= model.conditions.compute_earliest_expiry(allowance_id)
-    all_copies: list[Upload | Pending] = [
-        *copies,
-        *model.history.spooled_copies.get(upload.payment_id, []),
-    ]
-    return upload.start_us >= model.conditions.get_upload_deadline(allowance_id) and any(
-        copy.start_us < upload.start_us for copy in all_copies
-    )
 
 
 def list_hangups(history: History, payment_id: str) -> list[Delivery]:
@@ -124,7 +102,7 @@ def check_spools(model: LedgerModel) -> Iterator[str]:
 def check_deliveries(
     model: LedgerModel, list_copies: Callable[[History, str], list[Delivery]]
 ) -> Iterator[str]:
-    """Reads reflect a payment 30 s after a gateway took it, and expiry waits for it."""
+    """Reads reflect a payment 30 s after a gateway took it, and a timely one does not expire."""
     deadlines_us = {}
     for payment, outcome, first_sent_us, first_verdict_us in model.history.decisions:
         copies = list_copies(model.history, payment.payment_id)
@@ -141,11 +119,21 @@ def check_deliveries(
 
 
 def check_expiry(model: LedgerModel, payment: Payment, copies: list[Delivery]) -> Iterator[str]:
-    expiry_us = model.conditions.compute_earliest_expiry(payment.allowance_id)
-    copies = [copy for copy in copies if copy.time_us < expiry_us]
+    conditions, allowance_id = model.conditions, payment.allowance_id
+    timely_us = min(
+        conditions.get_upload_deadline(allowance_id),
+        conditions.compute_earliest_expiry(allowance_id),
+    )
+    shards = model.find_shards(payment.payment_id)
+    copies = [
+        copy
+        for copy in copies
+        if copy.time_us < timely_us
+        and not conditions.is_cut_off_for_margin(copy, shards, allowance_id)
+    ]
     deadline_us = model.compute_decision_deadline(payment.payment_id, copies)
     if payment.kind == "valid" and deadline_us < math.inf:
-        yield f"{payment} expired, although it was delivered before {expiry_us}: {copies}"
+        yield f"{payment} expired, although it was delivered before {timely_us}: {copies}"
 
 
 def check_decision_times(model: LedgerModel) -> Iterator[str]:
@@ -165,21 +153,16 @@ def check_decision_times(model: LedgerModel) -> Iterator[str]:
 
 
 def check_late_settlements(model: LedgerModel) -> Iterator[str]:
-    """A payment that was first sent after its upload deadline does not settle."""
-    conditions = model.conditions
-    for payment, _, first_sent_us, first_verdict_us in model.history.settlements:
-        if (
-            first_sent_us < conditions.old_release_end_us
-            and Exemption.OLD_RELEASE in conditions.exemptions
-        ):
-            continue
-        is_late = first_sent_us > conditions.compute_latest_expiry(payment.allowance_id)
-        if is_late and not any(
-            conditions.is_sent_during_pause(payment.allowance_id, send, first_verdict_us)
-            for send in model.history.sends_by_payment.get(payment.payment_id, [])
-        ):
-            deadline_us = conditions.upload_deadlines_us[payment.allowance_id]
-            yield f"{payment} settled, first sent {first_sent_us - deadline_us} us too late"
+    """Nothing settles after the margin of its allowance has ended."""
+    for payment, _, first_sent_us, _ in model.history.settlements:
+        if payment.allowance_id in model.conditions.upload_deadlines_us:
+            copies = model.history.intact_copies[payment.payment_id]
+            decided_us = max(first_sent_us, *(copy.decided_us or 0 for copy in copies))
+            expiry_us = model.conditions.compute_latest_expiry(
+                payment.allowance_id, payment.payer, decided_us
+            )
+            if decided_us > expiry_us:
+                yield f"{payment} settled {decided_us - expiry_us} us after it had to expire"
 
 
 def find_late_settlements(

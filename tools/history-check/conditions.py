@@ -1,4 +1,4 @@
-"""What a history does not record, taken from the report: faults and upload deadlines."""
+"""What a history does not record, taken from the report: faults, deadlines and the margin."""
 
 import math
 from collections.abc import Callable, Collection, Iterable
@@ -8,22 +8,21 @@ from functools import cache, cached_property
 from itertools import pairwise
 from typing import Any, NamedTuple
 
-from history import Send
-
 SECOND_US = 1_000_000
 SETTLEMENT_TIMEOUT_US = 30 * SECOND_US
 # A gateway spools an undecided packet after 2 s. The third second is for the fsync.
 SPOOL_DELAY_US = 3 * SECOND_US
 # Upload deadlines are set on the bank's clock, which the benchmark can only estimate.
 DEADLINE_TOLERANCE_US = 2 * SECOND_US
-# A resumed gateway reads its sockets for 0.5 s. The rest is for its resumption.
-DRAIN_TIME_US = SECOND_US
+# A shard loses up to a second of expiry at each of the two leader changes around a fault.
+LEADER_CHANGE_LAG_US = 2 * SECOND_US
+# The lag of expiry closes by this fraction of the time that passes.
+LAG_CLOSING_RATE = 0.1
 
 DISK_LOSS_ACTIONS = ("wipe", "rollback")
 CRASH_ACTIONS = ("kill", "reboot", "power_loss", *DISK_LOSS_ACTIONS)
 # A server that is only slow excuses no late payment.
 SLOWDOWN_ACTIONS = ("delay", "slow_disk", "stutter")
-ANY_GATEWAY = "*"
 
 Interval = tuple[float, float]
 
@@ -34,9 +33,9 @@ class Exemption(Enum):
     OUTAGE = "outage"
     GATEWAY_DOWN = "gateway_down"
     GATEWAY_LOSS = "gateway_loss"
-    GATEWAY_PAUSE = "gateway_pause"
     BOTH_COPIES = "both_copies"
-    EXPIRY_HOLD = "expiry_hold"
+    EXPIRY_LAG = "expiry_lag"
+    MARGIN_EXCEEDED = "margin_exceeded"
     REFUSAL = "refusal"
     OLD_RELEASE = "old_release"
 
@@ -80,7 +79,8 @@ class Conditions:
     upload_deadlines_us: dict[str, int] = field(default_factory=dict)
     gateway_count: int = 2
     placements: tuple[Placement, ...] = ()
-    # Until then, a gateway ran a release before 0.7.0, which settles late payments during a hold.
+    expiry_margin_us: int = 0
+    # Until then, a server ran a release before 0.8.0, which has no margin.
     old_release_end_us: float = -math.inf
     exemptions: frozenset[Exemption] = frozenset(Exemption) - {Exemption.REFUSAL}
 
@@ -91,6 +91,10 @@ class Conditions:
         shards = frozenset(int(wallet[:4], 16) for wallet in wallets)
         return shards or frozenset(placement.shard for placement in self.placements)
 
+    def _list_placements(self, shards: frozenset[int]) -> list[Placement]:
+        placements = self.placements or (Placement(0, ["node-0", "node-1", "node-2"]),)
+        return [item for item in placements if item.shard in shards]
+
     @cached_property
     def list_downtimes(self) -> Callable[[frozenset[int], str, bool], list[Interval]]:
         return cache(self._list_downtimes)
@@ -99,8 +103,7 @@ class Conditions:
         self, shards: frozenset[int], gateway: str, has_second_copy: bool
     ) -> list[Interval]:
         """Returns, in order, the intervals that do not count for a packet on gateway, if any."""
-        placements = self.placements or (Placement(0, ["node-0", "node-1", "node-2"]),)
-        placements = tuple(item for item in placements if item.shard in shards)
+        placements = self._list_placements(shards)
         faults = [fault for fault in self.faults if fault.action not in SLOWDOWN_ACTIONS]
 
         def is_downtime(time_us: float) -> bool:
@@ -113,8 +116,6 @@ class Conditions:
             )
             if is_outage and Exemption.OUTAGE in self.exemptions:
                 return True
-            if gateway == ANY_GATEWAY:
-                return gateway_count > 0 and Exemption.EXPIRY_HOLD in self.exemptions
             if has_second_copy:
                 # A client cannot know which node has the copy.
                 is_node_down = len(servers) > gateway_count
@@ -131,39 +132,68 @@ class Conditions:
         return self.upload_deadlines_us.get(allowance_id, math.inf)
 
     def compute_earliest_expiry(self, allowance_id: str) -> float:
-        return self.get_upload_deadline(allowance_id) - DEADLINE_TOLERANCE_US
+        deadline_us = self.get_upload_deadline(allowance_id)
+        margin_us = self.expiry_margin_us if deadline_us >= self.old_release_end_us else 0
+        return deadline_us + margin_us - DEADLINE_TOLERANCE_US
 
-    def compute_latest_expiry(self, allowance_id: str) -> float:
-        return self.get_upload_deadline(allowance_id) + DEADLINE_TOLERANCE_US
+    def compute_latest_expiry(self, allowance_id: str, payer: str, decision_us: float) -> float:
+        """Returns when the shard must have begun to reject payments, as of decision_us."""
+        deadline_us = self.get_upload_deadline(allowance_id)
+        if Exemption.OLD_RELEASE in self.exemptions:
+            # Expiry stands still during an upgrade.
+            deadline_us = max(deadline_us, self.old_release_end_us)
+        expiry_us = deadline_us + self.expiry_margin_us + DEADLINE_TOLERANCE_US
+        if decision_us > expiry_us and Exemption.EXPIRY_LAG in self.exemptions:
+            return expiry_us + self._compute_max_lag(self.find_shards(payer), decision_us)
+        return expiry_us
 
-    def is_sent_during_pause(self, allowance_id: str, send: Send, verdict_us: float) -> bool:
-        """A gateway that was paused at the deadline cannot tell when its unread packets arrived.
-
-        A verdict that arrives before the pause ends is another gateway's.
-        """
-        return Exemption.GATEWAY_PAUSE in self.exemptions and any(
-            fault.action == "pause"
-            and fault.server == f"gateway-{send.gateway}"
-            and fault.start_us <= self.compute_latest_expiry(allowance_id)
-            and send.start_us - DRAIN_TIME_US <= fault.end_us <= verdict_us + DRAIN_TIME_US
+    def _compute_max_lag(self, shards: frozenset[int], time_us: float) -> float:
+        """A shard may lack a leader during each fault of its nodes, and when its replicas move."""
+        placements = self._list_placements(shards)
+        intervals = {(item.start_us, item.start_us) for item in placements} | {
+            (fault.start_us, fault.end_us)
             for fault in self.faults
+            for item in placements
+            if fault.server in item.nodes and item.start_us <= fault.end_us
+        }
+        lag_us, counted_until_us = 0.0, -math.inf
+        for start_us, end_us in sorted(intervals):
+            if -math.inf < start_us < time_us:
+                lag_us = max(0, lag_us - LAG_CLOSING_RATE * max(0, start_us - counted_until_us))
+                uncounted_start_us = max(start_us, counted_until_us)
+                counted_until_us = max(uncounted_start_us, min(end_us, time_us))
+                lag_us += counted_until_us - uncounted_start_us + LEADER_CHANGE_LAG_US
+        return max(0, lag_us - LAG_CLOSING_RATE * (time_us - counted_until_us))
+
+    def is_cut_off_for_margin(
+        self, delivery: Delivery, shards: frozenset[int], allowance_id: str
+    ) -> bool:
+        """Whether the packet's holders were down for the margin before they could submit it.
+
+        An outage of the shard delays the submission, but does not use up the margin.
+        """
+        gateway = f"gateway-{delivery.gateway}"
+        downtimes = self.list_downtimes(shards, gateway, delivery.has_second_copy)
+        submitted_us = add_uptime(delivery.time_us, SPOOL_DELAY_US, downtimes)
+        gateway_faults = [
+            fault
+            for fault in self.faults
+            if fault.server == gateway and fault.action not in SLOWDOWN_ACTIONS
+        ]
+        cut_off_us = sum(
+            max(0, min(end_us, submitted_us) - max(start_us, delivery.time_us))
+            for start_us, end_us in downtimes
+            if any(fault.start_us <= start_us < fault.end_us for fault in gateway_faults)
+        )
+        return (
+            Exemption.MARGIN_EXCEEDED in self.exemptions
+            and submitted_us > self.compute_earliest_expiry(allowance_id)
+            and cut_off_us > max(0, self.expiry_margin_us - SPOOL_DELAY_US - DEADLINE_TOLERANCE_US)
         )
 
-    def compute_settlement_deadline(
-        self, sent_us: float, shards: frozenset[int], expired_allowance_id: str | None
-    ) -> float:
-        """Returns when a client that can turn to any gateway must have its verdict.
-
-        A late packet, which has expired_allowance_id, gets none while a gateway that may have a
-        timely copy is down. After 30 s without a fault, every timely copy has been decided.
-        """
-        downtimes = self.list_downtimes(shards, "", False)
-        if expired_allowance_id:
-            holds = self.list_downtimes(shards, ANY_GATEWAY, False)
-            expiry_us = self.compute_latest_expiry(expired_allowance_id)
-            hold_end_us = add_uptime(expiry_us, SETTLEMENT_TIMEOUT_US, holds)
-            downtimes = [item for item in holds if item[0] < hold_end_us or item in downtimes]
-        return add_uptime(sent_us, SETTLEMENT_TIMEOUT_US, downtimes)
+    def compute_settlement_deadline(self, sent_us: float, shards: frozenset[int]) -> float:
+        """Returns when a client that can turn to any gateway must have its verdict."""
+        return add_uptime(sent_us, SETTLEMENT_TIMEOUT_US, self.list_downtimes(shards, "", False))
 
     def compute_decision_deadline(self, delivery: Delivery, shards: frozenset[int]) -> float:
         """Returns when the packet must be decided, or infinity if it may be lost."""
@@ -232,5 +262,6 @@ def parse_conditions(report: dict[str, Any], gateway_count: int) -> Conditions:
         report["upload_deadlines_us"],
         gateway_count,
         tuple(placements),
+        report.get("expiry_margin_us", 0),
         report.get("old_release_end_us", -math.inf),
     )

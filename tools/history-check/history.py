@@ -79,14 +79,6 @@ class Pending(NamedTuple):
     has_second_copy: bool = True
 
 
-class Send(NamedTuple):
-    """The start of an attempt at gateway. Only a payment under an expiring allowance has these."""
-
-    payment_id: str
-    gateway: int
-    start_us: int
-
-
 class Write(NamedTuple):
     """One answered repetition of a deposit, withdrawal or refund. key identifies the write."""
 
@@ -139,7 +131,6 @@ RECORD_TYPES: dict[str, Any] = {
     "write": Write,
     "sync": Sync,
     "datagram": Datagram,
-    "send": Send,
 }
 
 
@@ -165,7 +156,6 @@ class History:
     writes: list[Write]
     syncs: list[Sync]
     datagrams: list[Datagram]
-    sends: list[Send]
 
     @cached_property
     def payments_by_id(self) -> dict[str, Payment]:
@@ -195,13 +185,6 @@ class History:
         for copy in self.pending_copies:
             copies[copy.payment_id].append(copy)
         return dict(copies)
-
-    @cached_property
-    def sends_by_payment(self) -> dict[str, list[Send]]:
-        sends = defaultdict(list)
-        for send in self.sends:
-            sends[send.payment_id].append(send)
-        return dict(sends)
 
     @cached_property
     def intact_copies(self) -> dict[str | None, list[Upload]]:

@@ -77,10 +77,7 @@ class LedgerModel:
         return self.conditions.find_shards(payment.payer, payment.payee)
 
     def compute_decision_deadline(self, payment_id: str, copies: list[Delivery]) -> float:
-        """Returns infinity if each copy may be lost, or came too late for P2 to apply."""
-        allowance_id = self.history.payments_by_id[payment_id].allowance_id
-        upload_deadline_us = self.conditions.get_upload_deadline(allowance_id)
-        copies = [copy for copy in copies if copy.time_us < upload_deadline_us]
+        """Returns infinity if each copy may be lost."""
         shards = self.find_shards(payment_id)
         deadlines = (self.conditions.compute_decision_deadline(copy, shards) for copy in copies)
         return min(deadlines, default=math.inf)

@@ -65,7 +65,7 @@ class Operations:
         self.uses_sync = uses_sync
         # The `pending` of a release before 0.7.0 promises no second copy.
         self.old_gateways: set[int] = set()
-        self.sync_client = SyncClient(client, recorder.add_record, self._record_sends)
+        self.sync_client = SyncClient(client, recorder.add_record)
         self._copies_by_packet: dict[bytes, Copy] = {}
         self.wallets: list[Wallet] = []
         self.first_copies: list[Copy] = []
@@ -206,19 +206,10 @@ class Operations:
             for reply in self.sync_client.synchronize(gateway, packets, wallet):
                 answered_packets |= self._record_reply(reply, start_us, stops_at_pending)
         else:
-            self._record_sends(gateway, packets)
             results = zip(packets, self.client.upload_packets(gateway, packets), strict=True)
             interval = start_us, get_time_us()
             answered_packets = self._record_results(gateway, interval, results, stops_at_pending)
         return [copy for copy in copies if copy.packet not in answered_packets]
-
-    def _record_sends(self, gateway: int, packets: list[bytes]) -> None:
-        for copy in map(self._copies_by_packet.get, packets):
-            if copy and copy.intact and not copy.payment.outcome:
-                payment = copy.payment.record
-                if payment.allowance_id in self.recorder.upload_deadlines_us:
-                    send = history.Send(payment.payment_id, gateway, get_time_us())
-                    self.recorder.add_record(send)
 
     def replay_datagrams(self) -> None:
         for reply in self.sync_client.replay_datagrams():

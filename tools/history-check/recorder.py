@@ -27,6 +27,7 @@ class Recorder:
         self.report_file = directory / "report.json"
         self.faults: list[Fault] = []
         self.old_release_end_us = 0
+        self.expiry_margin_us = 0
         self.placements: list[Placement] = []
         self.upload_deadlines_us: dict[str, int] = {}
         self._lock = threading.Lock()
@@ -43,6 +44,7 @@ class Recorder:
         report = {
             "server_faults": faults,
             "upload_deadlines_us": self.upload_deadlines_us,
+            "expiry_margin_us": self.expiry_margin_us,
             "placements": self.placements,
             "old_release_end_us": self.old_release_end_us,
         }

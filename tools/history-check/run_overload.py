@@ -93,6 +93,8 @@ def create_overload(server_cpus: list[int], capacity: int, factor: int, seed: in
             {"duration_s": TAIL_DURATION_S, "uploads_per_s": capacity // 4},
         ],
         expiring_allowances={"fraction": 0.1, "at_s": OVERLOAD_START_S + duration_s // 2},
+        # An accepted packet may wait for 30 s.
+        expiry_margin_s=35,
         faults=faults,
     )
 

@@ -124,8 +124,7 @@ def run_recovery(arguments: argparse.Namespace) -> bool:
         cluster.create_servers("init")
         recorder = Recorder(directory)
         operations = Operations(Client(cluster), recorder, uses_sync=True)
-        # After a power loss of all servers, expiry lags until the operator confirms the time.
-        traffic = Traffic(operations, arguments.payments_per_s, True, expiring_fraction=0)
+        traffic = Traffic(operations, arguments.payments_per_s, is_upgraded=True)
         traffic.start()
         consumer, consumer_tasks = FeedConsumer(operations.client), Tasks()
         consumer_tasks.start_loop(consumer.read_new_events, 1)

@@ -8,6 +8,7 @@ import sys
 import time
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
+from datetime import UTC, datetime
 from pathlib import Path
 
 from client import Client
@@ -157,6 +158,10 @@ def run_upgrade(arguments: argparse.Namespace) -> bool:
         for index, gateway in enumerate(GATEWAYS):
             restart_server(cluster, traffic, gateway, new)
             operations.old_gateways.remove(index)
+        traffic.shorten_expiry_margin()
+        with use_distribution(cluster, new):
+            cluster.run_command("status", "--wait=60")
+            cluster.run_command("expiry", "advance", datetime.now(UTC).isoformat())
         operations.recorder.old_release_end_us = get_time_us()
         operations.uses_sync = True
         wait_until(lambda: count_accepted_datagrams(cluster), "a gateway accepts a datagram")

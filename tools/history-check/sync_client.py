@@ -74,9 +74,7 @@ class SyncClient:
         self,
         client: Client,
         add_record: Callable[[history.Datagram], None],
-        record_sends: Callable[[int, list[bytes]], None] = lambda gateway, packets: None,
     ) -> None:
-        self._record_sends = record_sends
         self.client = client
         self._add_record = add_record
         self._tokens: deque[Token] = deque(maxlen=2000)
@@ -156,7 +154,6 @@ class SyncClient:
         if section and random.random() < 0.2:
             holdings = encode_holdings(self._bank_version, EMPTY_VERSIONS, 20, "")
         request = encode_request(packets, 2, holdings, self._sign_section(section, None, holdings))
-        self._record_sends(gateway, packets)
         start_us = get_time_us()
         content = self.client.post_bytes(gateway, "/v1/sync", request)
         if content is None:
@@ -180,8 +177,6 @@ class SyncClient:
                 address = self.client.get_address(gateway)
                 if address[0].startswith("127."):
                     sender.bind((f"127.0.1.{random.randint(1, 254)}", 0))
-                if message.kind in history.VALID_DATAGRAM_KINDS:
-                    self._record_sends(gateway, message.packets)
                 sender.sendto(message.datagram, address)
                 selector.register(sender, selectors.EVENT_READ, (sender, gateway, message))
             deadline = time.monotonic() + ANSWER_TIMEOUT_S

@@ -77,8 +77,10 @@ class ChecksTest(unittest.TestCase):
         answer: Record = {"answer_bytes": answer_bytes, "answer_nonce": answer_nonce}
         self.add_record("datagram", kind=kind, gateway=0, request_bytes=400, **answer)
 
-    def release_escrow(self) -> None:
-        self.conditions = Conditions(upload_deadlines_us={"a": convert_to_us(10)})
+    def release_escrow(self, margin_s: int = 0) -> None:
+        self.conditions = Conditions(
+            upload_deadlines_us={"a": convert_to_us(10)}, expiry_margin_us=convert_to_us(margin_s)
+        )
         self.add_record("snapshot", 60, 61, balance_total=1000, escrow_total=0)
         self.payer.update(balance=700, escrow=0)
 
@@ -165,18 +167,18 @@ class ChecksTest(unittest.TestCase):
         self.upload["decided_us"] += 1
         self.assert_violations("P2 decision times")
 
-    def test_p2_only_a_copy_accepted_before_its_deadline_must_be_decided_in_time(self) -> None:
+    def test_p2_a_copy_accepted_after_its_deadline_must_be_decided_in_time_too(self) -> None:
         self.upload.update(end_us=convert_to_us(50), decided_us=convert_to_us(50))
-        self.release_escrow()
+        self.release_escrow(margin_s=45)
         self.snapshot.update(balance_total=500, escrow_total=500)
         self.conditions = replace(self.conditions, exemptions=frozenset(Exemption))
-        self.upload.update(accepted_us=convert_to_us(11), accepting_gateway=0)
+        self.upload.update(accepted_us=convert_to_us(20), accepting_gateway=0)
         self.assert_violations()
-        self.upload["accepted_us"] = convert_to_us(9)
+        self.upload["accepted_us"] = convert_to_us(11)
         self.assert_violations("P2 decision times")
 
     def test_p2_expiry_of_accepted_copy_fails_unless_its_gateway_crashed(self) -> None:
-        self.release_escrow()
+        self.release_escrow(margin_s=8)
         upload = self.add_payment("second", 1, 100, "expired", 20)
         upload.update(accepted_us=convert_to_us(5), accepting_gateway=1)
         self.assert_violations("P2 decision times")
@@ -184,14 +186,60 @@ class ChecksTest(unittest.TestCase):
         self.conditions = replace(self.conditions, faults=faults)
         self.assert_exempted(Exemption.GATEWAY_LOSS)
 
-    def test_p3_settlement_of_payment_first_sent_after_its_deadline_fails(self) -> None:
-        self.add_settlement("second", 1, 100, 13)
-        self.release_escrow()
+    def test_p3_settlement_is_allowed_only_within_the_margin(self) -> None:
+        self.add_settlement("second", 1, 100, 30)
+        upload = self.records[-1]
+        self.release_escrow(margin_s=20)
         self.payer["balance"] -= 100
-        self.conditions = replace(self.conditions, old_release_end_us=convert_to_us(13))
+        self.assert_exempted()
+        upload["decided_us"] = convert_to_us(33)
         self.assert_violations("P3 late settlements")
-        self.conditions = replace(self.conditions, old_release_end_us=convert_to_us(14))
+        self.conditions = replace(self.conditions, old_release_end_us=convert_to_us(11))
         self.assert_exempted(Exemption.OLD_RELEASE)
+
+    def test_p3_settlement_after_the_margin_fails_unless_node_faults_cause_that_lag(self) -> None:
+        self.add_settlement("second", 1, 100, 40)
+        self.release_escrow(margin_s=20)
+        self.payer["balance"] -= 100
+        for fault in (
+            create_fault("gateway-0", "pause", 5, 39),
+            create_fault("node-3", "kill", 5, 39),
+            create_fault("node-0", "kill", 30, 35),
+            create_fault("node-0", "kill", 39, 59),
+            # That lag has closed since.
+            create_fault("node-0", "kill", -40, -30),
+        ):
+            self.conditions = replace(self.conditions, faults=(fault,))
+            self.assert_violations("P3 late settlements")
+        self.conditions = replace(self.conditions, faults=(create_fault("node-0", "kill", 20, 30),))
+        self.assert_exempted(Exemption.EXPIRY_LAG)
+
+    def test_p3_expiry_or_release_within_the_margin_fails(self) -> None:
+        self.release_escrow(margin_s=20)
+        self.add_read("payer", 25, 700)
+        self.assert_violations("P4 reads")
+        self.records.pop()
+        self.add_payment("late", 1, 10, "expired", 25)
+        self.assert_violations("P3 decisions")
+
+    def test_p2_timely_copy_expires_only_if_its_holders_are_down_for_the_margin(self) -> None:
+        self.release_escrow(margin_s=20)
+        self.add_payment("second", 1, 100, "expired", 50)
+        pending = self.add_pending("second", 8)
+        pending["has_second_copy"] = False
+        gateway_fault = create_fault("gateway-0", "partition", 9, 35)
+        for faults in (
+            (create_fault("gateway-0", "partition", 9, 24),),
+            (create_fault("gateway-0", "partition", 13, 45),),
+            (create_fault("gateway-1", "partition", 9, 45),),
+            (create_fault("node-0", "kill", 9, 45), create_fault("node-1", "kill", 9, 45)),
+        ):
+            self.conditions = replace(self.conditions, faults=faults)
+            self.assert_violations("P2 spools")
+        self.conditions = replace(self.conditions, faults=(gateway_fault,))
+        self.assert_exempted(Exemption.GATEWAY_DOWN, Exemption.MARGIN_EXCEEDED)
+        pending["has_second_copy"] = True
+        self.assert_violations("P2 spools")
 
     def test_p2_gateway_faults_extend_the_deadline_only_if_none_is_left(self) -> None:
         self.upload["end_us"] = convert_to_us(35)
@@ -201,56 +249,12 @@ class ChecksTest(unittest.TestCase):
         self.conditions = Conditions(faults, gateway_count=3)
         self.assert_violations("P2 settlement time")
 
-    def test_p2_only_a_late_packet_may_wait_for_a_gateway_that_is_down(self) -> None:
+    def test_p2_a_late_packet_waits_for_no_gateway(self) -> None:
         self.release_escrow()
-        upload = self.add_payment("late", 1, 10, "expired", 20)
-        upload["end_us"] = convert_to_us(55)
-        self.assert_violations("P2 settlement time")
-        faults = (create_fault("gateway-1", "kill", 5, 50),)
-        self.conditions = replace(self.conditions, faults=faults)
-        self.assert_exempted(Exemption.EXPIRY_HOLD)
-        upload["start_us"] = convert_to_us(7)
-        self.assert_violations("P2 settlement time")
-
-    def test_p2_a_gateway_that_stops_long_after_the_deadline_holds_no_expiry(self) -> None:
-        self.release_escrow()
-        self.add_payment("late", 1, 10, "expired", 45)["end_us"] = convert_to_us(80)
-        faults = (create_fault("gateway-1", "kill", 41, 75),)
-        self.conditions = replace(self.conditions, faults=faults)
-        self.assert_exempted(Exemption.EXPIRY_HOLD)
-        faults = (create_fault("gateway-1", "kill", 43, 75),)
-        self.conditions = replace(self.conditions, faults=faults)
-        self.assert_violations("P2 settlement time")
-
-    def test_p2_a_payment_that_its_first_copy_settles_waits_for_no_gateway(self) -> None:
-        self.release_escrow()
-        self.upload.update(start_us=convert_to_us(9), end_us=convert_to_us(55))
-        self.snapshot.update(balance_total=500, escrow_total=500)
+        self.add_payment("late", 1, 10, "expired", 20)["end_us"] = convert_to_us(55)
         faults = (create_fault("gateway-1", "kill", 5, 50),)
         self.conditions = replace(self.conditions, faults=faults)
         self.assert_violations("P2 settlement time")
-
-    def test_p3_late_settlement_fails_unless_a_pause_spans_its_deadline_and_upload(self) -> None:
-        self.release_escrow()
-        self.upload.update(start_us=convert_to_us(20), end_us=convert_to_us(21))
-        self.snapshot.update(balance_total=500, escrow_total=500)
-        send = self.add_record("send", 20, 20, payment_id="first", gateway=0)
-        for fault in (
-            create_fault("gateway-1", "pause", 5, 21),
-            create_fault("gateway-0", "pause", 13, 21),
-            create_fault("gateway-0", "pause", 5, 18),
-            create_fault("gateway-0", "kill", 5, 21),
-            create_fault("node-0", "pause", 5, 21),
-            # The receipt precedes the end of the pause, so it is another gateway's.
-            create_fault("gateway-0", "pause", 5, 25),
-        ):
-            self.conditions = replace(self.conditions, faults=(fault,))
-            self.assert_violations("P3 late settlements")
-        self.upload["end_us"] = convert_to_us(25)
-        self.upload["gateway"] = 1
-        self.assert_exempted(Exemption.GATEWAY_PAUSE)
-        send["start_us"] = convert_to_us(27)
-        self.assert_violations("P3 late settlements")
 
     def test_p2_payment_without_verdict_fails(self) -> None:
         self.add_payment("second", 1, 10, "settled", 5).update(outcome=None, verdict_sha256=None)

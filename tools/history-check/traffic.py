@@ -20,6 +20,8 @@ from tasks import Tasks
 OPENING_BALANCE = 10_000_000
 UPLOAD_THREAD_COUNT = 24
 MAX_LIFETIME_S = 25
+EXPIRING_FRACTION = 0.3
+EXPIRY_MARGIN_S = 20
 Item = TypeVar("Item")
 
 
@@ -40,19 +42,27 @@ class Traffic:
         operations: Operations,
         payments_per_s: int,
         is_upgraded: bool,
-        expiring_fraction: float = 0.3,
     ) -> None:
-        self._expiring_fraction = expiring_fraction
         self.operations = operations
         self.is_upgraded = is_upgraded
         # Nodes keep only four snapshots, so an audit holds this lock to keep its own.
         self.snapshot_lock = threading.Lock()
         self._allow_short_deadlines()
+        if not operations.old_gateways:
+            self.shorten_expiry_margin()
         self.payees = [operations.create_wallet(1) for _ in range(6)]
         self.payers = [operations.create_wallet(OPENING_BALANCE) for _ in range(12)]
         self._backlog: queue.Queue[list[Copy]] = queue.Queue()
         self._batches_per_s = payments_per_s / SERIAL_COUNT
         self._tasks = Tasks()
+
+    def shorten_expiry_margin(self) -> None:
+        """Needs release 0.8.0 on every gateway."""
+        client = self.operations.client
+        document = client.execute_request(Request("GET", "/v1/bank/policy"))
+        document["policy"]["expiry_margin_millis"] = EXPIRY_MARGIN_S * 1000
+        client.execute_request(Request("PUT", "/v1/bank/policy", document))
+        self.operations.recorder.expiry_margin_us = EXPIRY_MARGIN_S * SECOND_US
 
     def _allow_short_deadlines(self) -> None:
         client = self.operations.client
@@ -92,7 +102,7 @@ class Traffic:
         # A backlog of 8 s keeps uploads going while no allowance can be issued.
         if self._backlog.qsize() < 8 * self._batches_per_s:
             kind = random.choices(["valid", "overspend", "serial_conflict"], [18, 1, 1])[0]
-            is_expiring = kind == "valid" and random.random() < self._expiring_fraction
+            is_expiring = kind == "valid" and random.random() < EXPIRING_FRACTION
             lifetime_s = random.randint(5, MAX_LIFETIME_S) if is_expiring else 0
             payer = random.choice(self.payers)
             if kind != "valid":
@@ -215,7 +225,8 @@ class Traffic:
         run_parallel(operations.read_balance, operations.wallets)
         run_parallel(operations.upload_copies, split_batches(operations.first_copies))
         run_parallel(lambda write: operations.send_write(*write), operations.repeatable_writes)
-        wait_until(self._is_escrow_released, "the escrow of expired allowances is released", 60)
+        # Each outage of the run delays the release by its length.
+        wait_until(self._is_escrow_released, "the escrow of expired allowances is released", 300)
         operations.take_snapshot()
         for wallet in operations.wallets:
             funds = operations.client.read_funds(wallet.wallet_id)

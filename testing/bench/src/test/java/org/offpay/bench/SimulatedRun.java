@@ -216,7 +216,6 @@ public class SimulatedRun {
   private void serveRequest(UploadLog log, int request, long micros) {
     UploadSchedule schedule = log.getSchedule();
     log.recordStart(request, micros);
-    log.recordSend(request, 0, micros);
     log.recordDelivery(request, micros);
     log.recordAcceptance(request, 0, micros);
     int endUpload = schedule.getEndUpload(request);

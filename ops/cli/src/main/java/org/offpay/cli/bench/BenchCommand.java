@@ -148,6 +148,7 @@ public final class BenchCommand implements Callable<Integer> {
     result.writeHistory(resultFiles.getHistoryFile().get());
     return report
         .withDetail("timed_start_us", HistoryWriter.LOAD_START_MICROS)
+        .withDetail("expiry_margin_us", result.model().getExpiryMarginMicros())
         .withDetail("upload_deadlines_us", result.listUploadDeadlines());
   }
 

@@ -47,6 +47,10 @@ public final class LedgerModel {
     return results;
   }
 
+  public long getExpiryMarginMicros() {
+    return conditions.expiryMarginMicros();
+  }
+
   public long getBankClockOffsetMicros() {
     return conditions.bankClockOffsetMicros();
   }
@@ -120,9 +124,7 @@ public final class LedgerModel {
     long submissionMicros = results.getSubmissionMicros(payment);
     return results.getFirstPendingMicros(payment) > getUploadDeadlineMicros(payment)
         && submissionMicros != NEVER
-        && submissionMicros > getExpiryMicros(payment)
-        && submissionMicros
-            > results.getFirstRetentionMicros(payment) + RunConditions.SPOOL_DELAY_MICROS;
+        && submissionMicros > getExpiryMicros(payment) - DEADLINE_TOLERANCE_MICROS;
   }
 
   /** An attempt that a gateway may have lost is no delivery, unless it got {@code pending}. */

@@ -142,7 +142,10 @@ public final class PaymentResults {
       keepMinimum(decisionDeadlineMicros, payment, deadlineMicros);
       if (deadlineMicros != NEVER && history.plan().isExpiringPayment(payment)) {
         submissionMicrosByPayment.merge(
-            payment, conditions.computeSubmissionMicros(acceptanceMicros, gateway), Math::min);
+            payment,
+            conditions.computeSubmissionMicros(
+                acceptanceMicros, gateway, shard -> isShardInvolved(payment, shard)),
+            Math::min);
       }
     }
   }

@@ -30,7 +30,7 @@ public record RunConditions(
   static final long DEADLINE_TOLERANCE_MICROS = 2 * MICROS_PER_SECOND;
 
   /** A gateway has decided or spooled a packet this long after reading it. */
-  static final long SPOOL_DELAY_MICROS = 3 * MICROS_PER_SECOND;
+  private static final long SPOOL_DELAY_MICROS = 3 * MICROS_PER_SECOND;
 
   /** A shard loses up to a second of expiry at each of the two leader changes around a fault. */
   private static final long LEADER_CHANGE_LAG_MICROS = 2 * MICROS_PER_SECOND;
@@ -123,12 +123,33 @@ public record RunConditions(
     return lagMicros;
   }
 
-  /** Returns when {@code gateway}, despite its own faults, has had the time to submit a packet. */
-  long computeSubmissionMicros(long acceptanceMicros, int gateway) {
-    return addUptime(
-        acceptanceMicros,
-        SPOOL_DELAY_MICROS,
-        downtime -> downtime instanceof GatewayFault fault && fault.gateway() == gateway);
+  /**
+   * Returns when {@code gateway} has had the time to submit a packet, if its own faults lasted for
+   * the expiry margin until then, or else {@code acceptanceMicros}. An outage does not use up the
+   * margin.
+   */
+  long computeSubmissionMicros(long acceptanceMicros, int gateway, IntPredicate isShardInvolved) {
+    Predicate<Downtime> isOwnFault =
+        downtime -> downtime instanceof GatewayFault fault && fault.gateway() == gateway;
+    long submissionMicros =
+        addUptime(
+            acceptanceMicros,
+            SPOOL_DELAY_MICROS,
+            isOwnFault.or(downtime -> isOutage(downtime, isShardInvolved)));
+    long cutOffMicros =
+        downtimes.stream()
+            .filter(isOwnFault)
+            .mapToLong(
+                fault ->
+                    Math.max(
+                        0,
+                        Math.min(fault.endMicros(), submissionMicros)
+                            - Math.max(fault.startMicros(), acceptanceMicros)))
+            .sum();
+    return cutOffMicros
+            > Math.max(0, expiryMarginMicros - SPOOL_DELAY_MICROS - DEADLINE_TOLERANCE_MICROS)
+        ? submissionMicros
+        : acceptanceMicros;
   }
 
   private static boolean isOutage(Downtime downtime, IntPredicate isShardInvolved) {

@@ -18,7 +18,6 @@ import org.offpay.client.DatagramExchange.Transmission;
 final class DatagramSync {
   /** Takes the events of an exchange. */
   interface Listener {
-    void handleSend(int gateway);
 
     void handleAnswer(DatagramExchange.Answer answer, Attempt attempt);
 
@@ -137,7 +136,6 @@ final class DatagramSync {
   }
 
   private void sendDatagram(Transmission next) {
-    listener.handleSend(next.gatewayIndex());
     sentDatagrams.add(next.datagram());
     transmissions.add(next);
     lastSendMicros = HistoryClock.getMicros();

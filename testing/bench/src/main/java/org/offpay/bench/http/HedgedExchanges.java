@@ -58,7 +58,6 @@ final class HedgedExchanges {
     Exchange exchange =
         new Exchange(
             loop.eventLoop, callFactory, operation.isHangup(), gateway, this::handleAttempt);
-    operation.handleSend(gateway);
     running.add(exchange);
     attemptCount++;
     if (loop.profile.isHedged()

@@ -224,7 +224,9 @@ class HistoryCheckerTest {
                     Action.PARTITION,
                     sentMicros,
                     START_MICROS,
-                    scenario.equals("cut off briefly") ? START_MICROS : START_MICROS + 5_000_000)
+                    scenario.equals("cut off briefly")
+                        ? START_MICROS - 1
+                        : START_MICROS + 5_000_000)
                 : new GatewayFault(0, Action.KILL, sentMicros, sentMicros + 1, sentMicros + 1));
 
     if (exemption == null) {
