@@ -29,15 +29,12 @@ RESULTS = {
 }
 QUICK_TIMEOUT_SECONDS = 180
 SLOW_CASES = {
-    "short_pause_expires_waiting_upload",
     "stale_cache_reports_ready",
     "old_tool_cannot_register_after_upgrade",
     "upgraded_restore_undoes_new_policy",
-    "burst_before_deadline_expires",
     "full_disk_multiplies_copies",
     "late_receipts_under_overload",
     "paused_server_stays_unresponsive",
-    "short_pauses_expire_timely_uploads",
     "unconfirmed_currency_blocks_uploads",
 }
 

@@ -13,7 +13,7 @@ from support.history_support import IS_CONTROL, start_scenario
 cluster, client, create_payments = start_scenario("copy_gets_another_answer", 1, FaultCluster)
 long_payment = create_payments()[0]
 if not IS_CONTROL:
-    client.update_policy(retention_millis=2000)
+    client.update_policy(retention_millis=2000, expiry_margin_millis=1000)
     time.sleep(3)
 payer = client.register_wallet("short-lived", 100)
 short_payment = client.create_ticket_payment(

@@ -17,7 +17,7 @@ CONNECTION_COUNT, NEW_COUNT, COPY_COUNT = int(os.environ.get("CONNECTIONS", 2000
 cluster, client = start_test_cluster(
     "burst_before_deadline", gateway_count=2, shard_count=1, enable_c2=True, gateway_core_count=1
 )
-client.update_policy()
+client.update_policy(expiry_margin_millis=30_000)
 time.sleep(2.5)
 payee = client.register_wallet("payee")
 copies = client.create_bulk_packets([client.register_wallet("other")], 4096, "warm-up")

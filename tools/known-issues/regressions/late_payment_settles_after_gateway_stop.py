@@ -1,34 +1,27 @@
-"""A late packet must not settle after an idle gateway and a leader have crashed together."""
+"""After an idle gateway and a leader have crashed together, a packet that is first uploaded after
+its margin gets `expired` at once, and its escrow returns while that gateway is still down.
+"""
 
 import time
 
 from support.fault_harness import FaultCluster
-from support.harness import log_message, poll_verdict, report_violations, wait_until
-from support.history_support import IS_CONTROL, start_scenario
+from support.harness import report_violations
+from support.history_support import start_scenario
 from support.regression_support import count_settled
 
+MARGIN_SECONDS, MAX_LAG_SECONDS = 5, 15
 cluster, client, create_payments = start_scenario(
     "late_payment_settles_after_gateway_stop", 1, FaultCluster
 )
+client.update_policy(expiry_margin_millis=MARGIN_SECONDS * 1000)
 payment = create_payments(lifetime_millis=5000, grace_millis=0)[0]
-cluster.kill_servers("node-0", *([] if IS_CONTROL else ["gateway-1"]))
+cluster.kill_servers("node-0", "gateway-1")
 cluster.start_servers("node-0")
-time.sleep(payment.allowance["upload_deadline_millis"] / 1000 + 100 - time.time())
-escrow = client.read_funds(payment.payer)["escrow"]
-outcome, _ = poll_verdict(client, payment, 20)
-log_message(f"escrow={escrow}, outcome={outcome}")
-# The stopped gateway may have a timely copy, so the answer must be `retry`.
-violations = (
-    []
-    if outcome == ("expired" if IS_CONTROL else "retry")
-    else [f"a first upload 100 s after upload_deadline got {outcome}"]
-)
-cluster.start_cluster()
-outcome, _ = poll_verdict(client, payment, 20)
-if outcome != "expired":
-    violations.append(f"expected expired after the gateway's return, got {outcome}")
-if not wait_until(lambda: client.read_funds(payment.payer)["escrow"] == 0, 10) or count_settled(
-    client, [payment], 0
-):
+deadline = payment.allowance["upload_deadline_millis"] / 1000
+time.sleep(max(0, deadline + MARGIN_SECONDS + MAX_LAG_SECONDS - time.time()))
+violations = []
+if (outcomes := client.upload_payments(0, [payment])) != ["expired"]:
+    violations.append(f"a first upload after the margin got {outcomes}")
+if client.read_funds(payment.payer)["escrow"] or count_settled(client, [payment], 0):
     violations.append("the escrow was not returned")
 report_violations(violations)

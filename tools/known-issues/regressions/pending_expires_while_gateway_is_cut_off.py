@@ -1,4 +1,4 @@
-"""Timely packets must not expire while their gateway is cut off from the nodes for 75 s."""
+"""Timely packets must not expire while their gateway is cut off for 75 s of an 80 s margin."""
 
 import collections
 import time
@@ -8,6 +8,7 @@ from support.history_support import FORWARD, IS_CONTROL, RESET, start_scenario
 from support.regression_support import count_settled, set_link_mode
 
 cluster, client, create_payments = start_scenario("pending_expires_while_gateway_is_cut_off", 10)
+client.update_policy(expiry_margin_millis=80_000)
 payments = create_payments(lifetime_millis=23_000, grace_millis=0)
 set_link_mode(cluster, "gateway-0", RESET)
 cut_time = time.time()

@@ -8,6 +8,7 @@ from support.history_support import RESET, require_condition, start_scenario
 from support.regression_support import count_settled, set_link_mode
 
 cluster, client, create_payments = start_scenario("pending_settles_while_gateway_is_cut_off", 10)
+client.update_policy(expiry_margin_millis=5_000)
 payments = create_payments(lifetime_millis=23_000, grace_millis=0)
 deadline = payments[0].allowance["upload_deadline_millis"] / 1000
 for node in cluster.nodes[:2]:

@@ -22,6 +22,7 @@ client = TicketClient(restored, os.devnull)
 restored.run_command(
     "bank", "policy", "--lifetime", "3s", "--grace", "3s", "--retention", "1s", check=True
 )
+restored.run_command("bank", "policy", "--expiry-margin", "1s", check=True)
 payer, payee = client.register_wallet_on_shard("payer", 1, 1000), client.register_wallet("payee")
 client.settle_payments(
     0, [client.create_payment(payer, client.issue_allowance(payer, 1000), 0, payee, 100)]

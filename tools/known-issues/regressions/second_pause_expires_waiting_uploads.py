@@ -22,7 +22,7 @@ cluster, client = start_test_cluster(
     shard_count=1,
     enable_c2=True,
 )
-client.update_policy()
+client.update_policy(expiry_margin_millis=40_000)
 time.sleep(2.5)
 payee = client.register_wallet("payee")
 warm_up_packets = client.create_bulk_packets([client.register_wallet("other")], 4096, "warm-up")

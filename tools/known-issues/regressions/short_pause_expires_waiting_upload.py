@@ -46,7 +46,7 @@ def signal_nodes(number: int) -> None:
 cluster, client = start_test_cluster(
     "short_pause_waiting", gateway_options="-Xms128m -Xmx128m", gateway_count=1, shard_count=1
 )
-client.update_policy()
+client.update_policy(expiry_margin_millis=30_000)
 time.sleep(2.5)
 payer, payee = client.register_wallet("payer", 5000), client.register_wallet("payee")
 client.settle_payments(

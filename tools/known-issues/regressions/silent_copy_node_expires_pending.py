@@ -1,4 +1,6 @@
-"""A `pending` payment must not expire after a disk loss while its copy's node is down."""
+"""A `pending` payment must not expire after a disk loss, if its copy's node returns within
+the margin.
+"""
 
 import shutil
 import time
@@ -8,6 +10,7 @@ from support.harness import log_message, poll_verdict, report_violations, wait_u
 from support.history_support import start_scenario
 
 cluster, client, create_payments = start_scenario("silent_copy", 1, FaultCluster)
+client.update_policy(expiry_margin_millis=120_000)
 payment = create_payments(lifetime_millis=12000, grace_millis=0)[0]
 cluster.kill_servers("node-1", "node-2")
 outcome = client.upload_payments(1, [payment])[0]
