@@ -13,8 +13,12 @@ extend its own, and skips their ids in any case.
 **Test.** `BackupFaultTest.restore_againWithOutdatedOfflineDirectory_*` and `OfflineRingTest.restoreBank_earlierRestoreLackedARevocation_*`
 fail without the fix. The script failed before and passes.
 
-**What remains.** If both inputs predate the first restore, as with another copy of the backup, nothing that the command reads tells it from
-a first one. Only a clock or chance could make ids differ. Phones need the later id to be the higher, which chance does not give, and the 15
-bits of an id last under a year at one id for each 15 minutes. The case is `second_restore_reuses_epoch`.
+**If both inputs predate the first restore,** as with another copy of the backup, only the clock tells the restores apart. Phones need the later id to be the higher,
+which chance does not give, and 15 bits last under a year at one id for each 15 minutes. So a restore skips 1/400 of the unused ids for each factor of e in the seconds
+since the backup's end: 670 after an hour, 930 after a day, 1,410 after a year. A delay that is a tenth longer gives 7 more ids, which also covers the first cluster's rotations.
+`OfflineRingTest.restoreBank_earlierRestoreLeftNoRecord_*` and the script fail without that.
+
+**What remains.** Ids can still collide or fall if the second backup is no older, at its restore, than the first was, or if the first cluster rotated more keys than the difference.
+Only wider ids, which released phones cannot read, would exclude that. A bank now has ids for about 80 restores instead of 327.
 
 **Cost.** A restore writes to the backup, and warns if it cannot.

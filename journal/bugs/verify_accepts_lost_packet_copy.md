@@ -11,8 +11,7 @@ it.
 
 **Test.** `BackupFaultTest.create_nodeHasPacketCopies_*`, whose new assertion fails without the fix. The script failed before and passes.
 
-**What remains.** The finder also damaged the file on its node before the follower saved it. The backup then holds what the node had, and
-`verify` does not read the records inside, whose format only gateways know. Reading them would name the damage but not bring the payment
-back, which needs the old spool or a phone. It was not attempted. The case is `verify_accepts_copy_damaged_on_node`.
+**Damage on the node,** `verify_accepts_copy_damaged_on_node`, came before the file's checksum. `verify` and a restore now also check each record's own. They accept a partial last
+record of a plausible length, since a node may be appending it. That names the damage, but the payment still needs the old spool or a phone. The same test and the script fail without it.
 
 **Cost.** None.

@@ -11,6 +11,32 @@ import org.offpay.io.DurableFiles;
 
 /** A node's file of packet copies in a backup: its content, followed by the CRC-32C of that. */
 public record PacketCopyFile(byte[] content, boolean isIntact) {
+  private static final int RECORD_HEADER_BYTES = Integer.BYTES + Short.BYTES;
+
+  /** Exceeds the size of any record of a packet. */
+  private static final int MAX_PARTIAL_RECORD_BYTES = 512;
+
+  /**
+   * Returns whether each {@code crc32c:u32 length:u16 payload} is intact, which shows damage from
+   * before the download. The last may be partial, because the node was still appending it.
+   */
+  public boolean hasIntactRecords() {
+    ByteBuffer fields = ByteBuffer.wrap(content);
+    int offset = 0;
+    while (offset + RECORD_HEADER_BYTES <= content.length) {
+      int end = offset + RECORD_HEADER_BYTES + fields.getChar(offset + Integer.BYTES);
+      if (end > content.length) {
+        return end - offset <= MAX_PARTIAL_RECORD_BYTES;
+      }
+      if (fields.getInt(offset)
+          != computeChecksum(Arrays.copyOfRange(content, offset + Integer.BYTES, end))) {
+        return false;
+      }
+      offset = end;
+    }
+    return true;
+  }
+
   public static void writeContent(Path file, byte[] content) throws IOException {
     DurableFiles.write(
         file,

@@ -27,6 +27,9 @@ public final class KeyRingEditor {
   /** A restore skips this many ids, in case even the offline copy of the ring is outdated. */
   private static final int RESTORE_ID_INCREMENT = 100;
 
+  /** A restore also skips the unused ids divided by this, for each factor of e in its delay. */
+  private static final int RESTORE_ID_DIVISOR = 400;
+
   private static final String OFFLINE_RECIPIENT = "offline";
   private static final CryptoProvider CRYPTO = PortableCryptoProvider.INSTANCE;
 
@@ -117,9 +120,12 @@ public final class KeyRingEditor {
    * Activates a signing and a sealing key that no earlier cluster had. Phones seal to the highest
    * id, and tell the restored cluster's verdicts from older ones by the signing key.
    *
+   * <p>An earlier restore of the same backup may have left no record here. So the ids also grow
+   * with the time since the backup's end, logarithmically, because they have only 15 bits.
+   *
    * @param usedEntries keys whose ids are taken, even if this ring lacks them
    */
-  void rotateAfterRestore(long nowMillis, List<KeyEntry> usedEntries) {
+  void rotateAfterRestore(long restoredToMillis, long nowMillis, List<KeyEntry> usedEntries) {
     for (KeyKind kind : KeyKind.values()) {
       // The old cluster may have activated it, and no later rotation may take it for a new key.
       findKey(kind, KeyState.PUBLISHED).ifPresent(published -> activateKey(kind, nowMillis));
@@ -127,7 +133,10 @@ public final class KeyRingEditor {
     for (KeyKind kind : List.of(KeyKind.SIGNING, KeyKind.SEALING)) {
       int skippedCount =
           Math.max(0, findHighestId(usedEntries, kind) - findHighestId(entries, kind));
-      generateKey(kind, skippedCount + RESTORE_ID_INCREMENT);
+      int unusedCount = Short.MAX_VALUE - findHighestId(entries, kind);
+      double delaySeconds = Math.max(0, nowMillis - restoredToMillis) / 1e3;
+      int delayCount = (int) (unusedCount * Math.log1p(delaySeconds) / RESTORE_ID_DIVISOR);
+      generateKey(kind, Math.max(skippedCount, delayCount) + RESTORE_ID_INCREMENT);
       activateKey(kind, nowMillis);
     }
   }

@@ -63,7 +63,8 @@ public final class OfflineRing {
       boolean isRehearsal)
       throws IOException {
     KeyRingEditor editor = mergeRings(savedRings, restoredRing);
-    editor.rotateAfterRestore(nowMillis, restoredRing.map(KeyRing::entries).orElse(List.of()));
+    editor.rotateAfterRestore(
+        restoredToMillis, nowMillis, restoredRing.map(KeyRing::entries).orElse(List.of()));
     // Another restore with this directory must not reuse the ids. It needs only its own epoch.
     if (!isRehearsal) {
       saveRing(offlineDirectory, new KeyRingDocument(editor.signRing()));

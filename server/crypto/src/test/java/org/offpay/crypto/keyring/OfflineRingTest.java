@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.protocol.keys.BankKeys;
 import org.offpay.protocol.keys.KeyPurpose;
@@ -50,6 +52,19 @@ class OfflineRingTest {
     assertThat(restoreBank(backedUp).getActiveKey(KeyKind.SEALING).id()).isEqualTo(101);
     assertThat(RestoreEpoch.listEpochs(restoreBank(backedUp).publicKeys()))
         .containsExactly(new RestoreEpoch(201, 5));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PT10S, PT20S", "PT1H, PT70M", "P1D, PT27H", "P30D, P35D", "P300D, P3000D"})
+  void restoreBank_earlierRestoreLeftNoRecord_usesHigherIdsThanItsRotations(
+      Duration firstDelay, Duration secondDelay) throws IOException {
+    KeyRing first = restoreWithoutRecord(firstDelay);
+    KeyRing second = restoreWithoutRecord(secondDelay);
+
+    for (KeyKind kind : List.of(KeyKind.SIGNING, KeyKind.SEALING)) {
+      assertThat(second.getActiveKey(kind).id())
+          .isBetween(first.getActiveKey(kind).id() + 5, 2_000);
+    }
   }
 
   @Test
@@ -121,6 +136,18 @@ class OfflineRingTest {
 
     assertThat(restored.publicKeys().isRevoked(KeyPurpose.SIGNING, 1)).isTrue();
     assertThat(restored.getActiveKey(KeyKind.SEALING).id()).isEqualTo(201);
+  }
+
+  private KeyRing restoreWithoutRecord(Duration delay) throws IOException {
+    return new OfflineRing(offline, backedUp.getBankId())
+        .restoreBank(
+            List.of(backedUp),
+            Optional.empty(),
+            0,
+            delay.toMillis(),
+            directory.resolve("offline-" + restoreCount++),
+            Map.of(),
+            /* isRehearsal= */ true);
   }
 
   private KeyRingEditor editRing() {

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.commons.io.FileUtils;
@@ -408,20 +409,23 @@ class BackupFaultTest {
         test.getCluster()
             .getDataDirectory(ServerId.ofNode(0))
             .resolve(FileNames.PACKET_COPY_DIRECTORY);
-    Files.writeString(Files.createDirectories(copies).resolve("0_1.copy"), "packets");
+    // A whole record of 2 bytes, and the start of one that the node is still appending.
+    byte[] records = HexFormat.of().parseHex("561601070002abcd" + "000000000100ab");
+    Files.write(Files.createDirectories(copies).resolve("0_1.copy"), records);
 
     BackupWriter.writeBackup(test.getCluster().getAdmin(), getBackup().path());
 
     Path saved = getBackup().getPacketCopyDirectory().resolve("0_1.copy");
     byte[] stored = Files.readAllBytes(saved);
-    assertThat(PacketCopyFile.decode(stored).content())
-        .asString(StandardCharsets.UTF_8)
-        .isEqualTo("packets");
+    assertThat(PacketCopyFile.decode(stored).content()).isEqualTo(records);
     assertThat(verifyBackup().shardCount()).isEqualTo(SHARD_COUNT);
     stored[1] ^= 1;
     Files.write(saved, stored);
     assertThatThrownBy(this::verifyBackup).hasMessageContaining(saved + " is damaged");
     Files.write(saved, new byte[0]);
+    assertThatThrownBy(this::verifyBackup).hasMessageContaining(saved + " is damaged");
+    records[6] ^= 1;
+    PacketCopyFile.writeContent(saved, records);
     assertThatThrownBy(this::verifyBackup).hasMessageContaining(saved + " is damaged");
   }
 

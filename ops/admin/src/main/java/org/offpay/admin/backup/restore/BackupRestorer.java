@@ -260,7 +260,7 @@ public record BackupRestorer(
               .resolve(FileNames.PACKET_COPY_DIRECTORY);
       DurableFiles.createDirectories(copyDirectory);
       PacketCopyFile file = PacketCopyFile.readFrom(saved.directory().resolve(entry.name()));
-      if (!file.isIntact()) {
+      if (!file.isIntact() || !file.hasIntactRecords()) {
         LOGGER.warn(
             "{} is damaged: some pending payments settle only from an old spool or a phone",
             saved.directory().resolve(entry.name()));

@@ -52,7 +52,8 @@ public final class BackupVerifier {
 
   private static void verifyPacketCopies(PacketCopyExport saved) throws IOException {
     for (PacketCopyListing.Entry entry : saved.listFiles().files()) {
-      if (!PacketCopyFile.readFrom(saved.directory().resolve(entry.name())).isIntact()) {
+      PacketCopyFile file = PacketCopyFile.readFrom(saved.directory().resolve(entry.name()));
+      if (!file.isIntact() || !file.hasIntactRecords()) {
         throw new IOException(
             saved.directory().resolve(entry.name())
                 + " is damaged, so a restore would lack pending payments: delete it, and a follower saves it again if a node still has it");

@@ -1,5 +1,5 @@
-"""While a restore has left the currency unconfirmed, `wallet gateways` fails. A phone therefore
-cannot take the restored cluster's TLS authority, and uploads nothing.
+"""While a restore has left the currency unconfirmed, a phone must be able to take the restored
+cluster's TLS authority and upload, and `status` must name the currency.
 
 CONTROL=1 takes the backup after the first deposit.
 """
@@ -18,9 +18,10 @@ seller.cluster = cluster = FaultCluster(
     OFFPAY, directory / "new", BASE_PORT, 1, 1, restore_arguments=arguments
 )
 cluster.start_cluster()
-run_logged(cluster, "status")
+status = run_logged(cluster, "status").stdout
 seller.run_logged("gateways")
 result = seller.run_logged("sync")
 report_violations(
     ["the seller could not upload her payment"] * ("Packets uploaded: 1" not in result.stdout)
+    + ["status omits the unconfirmed currency"] * (("--currency" in status) == IS_CONTROL)
 )
