@@ -1,7 +1,10 @@
 import { formatTime } from "./format.js";
 import { html, svg } from "./lit-html.js";
 
-/** @typedef {{ label: string, values: (number | undefined)[] }} Series undefined leaves a gap */
+/**
+ * undefined leaves a gap. A band has no scale: it shades each interval that ends with a value.
+ * @typedef {{ label: string, values: (number | undefined)[], isBand?: boolean }} Series
+ */
 
 const PLOT = { left: 44, right: 612, top: 10, bottom: 170 };
 const MIN_SPAN_MILLIS = 60_000;
@@ -37,6 +40,17 @@ export function renderChart(timesMillis, series) {
       })
       .join("");
 
+  /** @param {Series} band */
+  const createBandPath = ({ values }) =>
+    timesMillis
+      .map((timeMillis, index) => {
+        const left = getX(timesMillis[index - 1] ?? timeMillis);
+        return values[index] === undefined
+          ? ""
+          : `M${left},${PLOT.top}H${getX(timeMillis)}V${PLOT.bottom}H${left}Z`;
+      })
+      .join("");
+
   return html`<svg
     viewBox="0 0 640 194"
     role="img"
@@ -51,7 +65,7 @@ export function renderChart(timesMillis, series) {
       (timeMillis) => svg`
         <text x=${getX(timeMillis)} y="190" text-anchor="middle">${formatTime(timeMillis)}</text>`,
     )}
-    ${series.map((line, index) => svg`<path class="line series-${index}" d=${createPath(line)} />`)}
+    ${series.map((line, index) => (line.isBand ? svg`<path class="band series-${index}" d=${createBandPath(line)} />` : svg`<path class="line series-${index}" d=${createPath(line)} />`))}
   </svg>`;
 }
 

@@ -57,7 +57,7 @@ function renderPaymentTotal({ payment_count, counted_shard_count, status }) {
   const isComplete = counted_shard_count === status.shards.length;
   return renderFigure(
     "Settled payments",
-    isComplete ? total : `≥ ${total}`,
+    isComplete ? total : payment_count > 0 ? `≥ ${total}` : "–",
     "Since the ledger was created",
   );
 }

@@ -1,3 +1,4 @@
+/** @import { Series } from "./chart.js" */
 /** @import { Counts, Overview, Sample } from "./types.js" */
 import { renderChart, renderLegend } from "./chart.js";
 import { renderCard, renderFigure, renderTable } from "./components.js";
@@ -77,9 +78,12 @@ export function renderTrafficCharts(samples) {
     },
     {
       label: "New payments",
-      values: samples.map((sample) => sample.payment_count / sample.duration_seconds),
+      values: samples.map((sample) =>
+        sample.shard_count > 0 ? sample.payment_count / sample.duration_seconds : undefined,
+      ),
     },
   ];
+  /** @type {Series[]} */
   const latencies = [99, 50].map((percent) => ({
     label: `p${percent}`,
     values: samples.map(
@@ -87,6 +91,13 @@ export function renderTrafficCharts(samples) {
         findPercentile(sample.latency_buckets, sample.undecided_count, percent / 100)?.boundMillis,
     ),
   }));
+  latencies.push({
+    label: "No verdict",
+    values: samples.map((sample) =>
+      sample.gateway_count === 0 || sample.undecided_count > 0 ? 0 : undefined,
+    ),
+    isBand: true,
+  });
   return [
     renderCard("Traffic per second", renderLegend(rates), renderChart(timesMillis, rates)),
     renderCard(

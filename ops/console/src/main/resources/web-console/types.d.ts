@@ -34,6 +34,7 @@ export interface Sample {
   time_millis: number;
   duration_seconds: number;
   gateway_count: number;
+  shard_count: number;
   upload_count: number;
   payment_count: number;
   verdict_counts: Counts;

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -27,14 +28,27 @@ import org.offpay.api.snapshot.LatestAudits;
 import org.offpay.banking.Audits;
 import org.offpay.banking.Policies;
 import org.offpay.cluster.config.Topology;
+import org.offpay.ledger.api.feed.FeedEvent;
+import org.offpay.ledger.api.feed.FeedRecord;
+import org.offpay.ledger.api.query.ReadFeed;
 import org.offpay.ledger.api.query.ReadPaymentCounts;
+import org.offpay.ledger.api.query.ReadShard;
+import org.offpay.ledger.api.query.ShardState;
+import org.offpay.ledgerclient.LedgerClient;
 import org.offpay.ledgerclient.document.ClusterDocuments;
 import org.offpay.ledgerclient.document.DocumentWatcher;
+import org.offpay.protocol.Outcome;
+import org.offpay.protocol.SignedPayment;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Polls the cluster at a fixed interval, however many pages are open. */
 final class ClusterMonitor implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClusterMonitor.class);
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
   private static final int MAX_SAMPLE_COUNT = 300;
+  private static final int FEED_PAGE_SIZE = 2_000;
+  private static final int MAX_FEED_PAGE_COUNT = 100;
 
   /**
    * The result of one poll.
@@ -69,6 +83,7 @@ final class ClusterMonitor implements AutoCloseable {
   private final ScheduledExecutorService poller =
       Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("console-poll", true));
   private final Deque<TrafficSample> samples = new ArrayDeque<>();
+  private final long startMillis = System.currentTimeMillis();
   private final ClusterAdmin admin;
   private final String clusterId;
   private final DocumentWatcher<StoredPolicy> policy;
@@ -157,6 +172,7 @@ final class ClusterMonitor implements AutoCloseable {
     boolean areAuditsConfirmed = auditsConfirmed.join();
 
     long timeMillis = System.currentTimeMillis();
+    addMissingBaselines(countsByShard);
     addSample(counters, timeMillis);
     Overview overview =
         new Overview(
@@ -195,6 +211,62 @@ final class ClusterMonitor implements AutoCloseable {
         .handle((unused, error) -> error == null)
         .join();
     return countsByShard;
+  }
+
+  /** A shard that answers for the first time has already settled the backlog of its outage. */
+  private void addMissingBaselines(Map<Integer, ReadPaymentCounts.Result> countsByShard) {
+    TrafficCounters previous = previousCounters;
+    countsByShard.forEach(
+        (shard, counts) -> {
+          if (previous != null && !previous.hasShard(shard)) {
+            try {
+              previous.addShard(
+                  shard,
+                  new ReadPaymentCounts.Result(
+                      Math.max(0, counts.settledCount() - countPaymentsSinceStart(shard)),
+                      counts.serialConflictCount(),
+                      counts.overspendCount()));
+            } catch (CompletionException e) {
+              LOGGER.debug("The first sample of shard {} stays unknown", shard, e);
+            }
+          }
+        });
+  }
+
+  /** Reads the shard's feed backwards. */
+  private long countPaymentsSinceStart(int shard) {
+    LedgerClient ledger = admin.getLedger();
+    ShardState state = ledger.callShard(shard, new ReadShard(), POLL_INTERVAL.toMillis()).join();
+    long paymentCount = 0;
+    long end = state.feedEndPosition();
+    for (int page = 0; page < MAX_FEED_PAGE_COUNT && end > state.feedStartPosition(); page++) {
+      long start = Math.max(state.feedStartPosition(), end - FEED_PAGE_SIZE);
+      List<FeedEvent> events =
+          ledger
+              .callShard(shard, new ReadFeed(start, (int) (end - start)), POLL_INTERVAL.toMillis())
+              .join()
+              .records()
+              .stream()
+              .map(FeedRecord::decode)
+              .filter(event -> event.timeMillis() >= startMillis)
+              .toList();
+      paymentCount += events.stream().filter(ClusterMonitor::isSettledSale).count();
+      if (events.size() < end - start) {
+        break;
+      }
+      end = start;
+    }
+    return paymentCount;
+  }
+
+  private static boolean isSettledSale(FeedEvent event) {
+    return event instanceof FeedEvent.PaymentDecided payment
+        && payment.decision().outcome() == Outcome.SETTLED
+        && !SignedPayment.decode(payment.signedPayment())
+            .payment()
+            .payee()
+            .wallet()
+            .equals(event.wallet());
   }
 
   private void addSample(TrafficCounters counters, long timeMillis) {

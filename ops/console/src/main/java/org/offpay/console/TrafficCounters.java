@@ -1,11 +1,16 @@
 package org.offpay.console;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.offpay.ledger.api.query.ReadPaymentCounts;
 
@@ -24,6 +29,7 @@ final class TrafficCounters {
           "(?m)^("
               + String.join("|", UPLOADS, VERDICTS, LATENCY_BUCKETS, UNDECIDED)
               + ")\\{\\w+=\"([^\"]*)\"} (\\S+)$");
+  private static final Pattern UPTIME_LINE = Pattern.compile("(?m)^process_uptime_seconds (\\S+)$");
   private static final double NANOS_PER_SECOND = 1e9;
 
   private record Series(int gatewayId, String metric, String labelValue) {}
@@ -35,17 +41,27 @@ final class TrafficCounters {
   /** The last reported values, including those of gateways that missed this reading. */
   private final Map<Series, Double> gatewayBaselines = new HashMap<>();
 
-  private int gatewayCount;
+  /** The gateways in this reading, with their uptimes. */
+  private final Map<Integer, Double> uptimeSecondsByGateway = new HashMap<>();
+
+  /** The gateways that have reported in this reading or an earlier one. */
+  private final Set<Integer> knownGatewayIds = new HashSet<>();
+
+  private long firstReadAtNanos;
 
   /** {@code countsByShard} has the shards that answered. */
   TrafficCounters(long readAtNanos, Map<Integer, ReadPaymentCounts.Result> countsByShard) {
     this.readAtNanos = readAtNanos;
+    firstReadAtNanos = readAtNanos;
     this.countsByShard = new HashMap<>(countsByShard);
   }
 
   /** Adds the counters in a gateway's Prometheus text. */
   void addGateway(int gatewayId, String metrics) {
-    gatewayCount++;
+    knownGatewayIds.add(gatewayId);
+    Matcher uptime = UPTIME_LINE.matcher(metrics);
+    uptimeSecondsByGateway.put(
+        gatewayId, uptime.find() ? Double.parseDouble(uptime.group(1)) : Double.POSITIVE_INFINITY);
     SERIES_LINE
         .matcher(metrics)
         .results()
@@ -54,6 +70,15 @@ final class TrafficCounters {
                 gatewayCounts.put(
                     new Series(gatewayId, line.group(1), line.group(2)),
                     Double.valueOf(line.group(3))));
+  }
+
+  boolean hasShard(int shard) {
+    return countsByShard.containsKey(shard);
+  }
+
+  /** Adds what a shard that did not answer had counted at the time of this reading. */
+  void addShard(int shard, ReadPaymentCounts.Result counts) {
+    countsByShard.put(shard, counts);
   }
 
   Map<String, Double> sumVerdicts() {
@@ -67,15 +92,22 @@ final class TrafficCounters {
 
   /** Also takes over the baselines of {@code previous}, so call it for each reading in order. */
   TrafficSample computeSample(TrafficCounters previous, long timeMillis) {
+    firstReadAtNanos = previous.firstReadAtNanos;
+    knownGatewayIds.addAll(previous.knownGatewayIds);
     gatewayBaselines.putAll(previous.gatewayBaselines);
     gatewayBaselines.putAll(previous.gatewayCounts);
     Map<Series, Double> increases = new HashMap<>();
     gatewayCounts.forEach(
         (series, count) -> {
-          double baseline = gatewayBaselines.getOrDefault(series, count);
+          boolean hasStartedAtZero =
+              previous.knownGatewayIds.contains(series.gatewayId())
+                  || requireNonNull(uptimeSecondsByGateway.get(series.gatewayId()))
+                      < (readAtNanos - firstReadAtNanos) / NANOS_PER_SECOND;
+          double baseline = gatewayBaselines.getOrDefault(series, hasStartedAtZero ? 0 : count);
           // A gateway's counters restart at 0 with its process.
           increases.put(series, count < baseline ? count : count - baseline);
         });
+    int shardCount = (int) countsByShard.keySet().stream().filter(previous::hasShard).count();
     List<ReadPaymentCounts.Result> shardIncreases = new ArrayList<>();
     previous.countsByShard.forEach(
         (shard, baseline) -> {
@@ -90,7 +122,8 @@ final class TrafficCounters {
     return new TrafficSample(
         timeMillis,
         (readAtNanos - previous.readAtNanos) / NANOS_PER_SECOND,
-        gatewayCount,
+        uptimeSecondsByGateway.size(),
+        shardCount,
         sumByLabel(increases, UPLOADS).values().stream().reduce(0.0, Double::sum),
         shardIncreases.stream().mapToLong(ReadPaymentCounts.Result::settledCount).sum(),
         replaceFrauds(sumByLabel(increases, VERDICTS), shardIncreases),

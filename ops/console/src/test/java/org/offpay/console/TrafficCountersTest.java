@@ -17,7 +17,7 @@ class TrafficCountersTest {
 
     assertThat(after.computeSample(before, 5))
         .isEqualTo(
-            new TrafficSample(5, 2, 2, 80, 7, createVerdicts(40, 7), Map.of("+Inf", 40.0), 40));
+            new TrafficSample(5, 2, 2, 1, 80, 7, createVerdicts(40, 7), Map.of("+Inf", 40.0), 40));
     assertThat(after.sumVerdicts()).isEqualTo(createVerdicts(190, 17));
   }
 
@@ -35,7 +35,7 @@ class TrafficCountersTest {
                 restarted.computeSample(returned, 0)))
         .usingRecursiveFieldByFieldElementComparatorIgnoringFields("gatewayCount")
         .containsOnly(
-            new TrafficSample(0, 1, 2, 2, 0, createVerdicts(1, 0), Map.of("+Inf", 1.0), 1));
+            new TrafficSample(0, 1, 2, 1, 2, 0, createVerdicts(1, 0), Map.of("+Inf", 1.0), 1));
   }
 
   @Test
@@ -53,6 +53,17 @@ class TrafficCountersTest {
 
     assertThat(samples).extracting(TrafficSample::paymentCount).containsExactly(0L, 0L, 70L);
     assertThat(samples).extracting(TrafficSample::uploadCount).containsExactly(0.0, 0.0, 60.0);
+  }
+
+  @Test
+  void computeSample_firstReportOfAGateway_countsItsTrafficOnlyIfItHasStartedSince() {
+    TrafficCounters outage = createCounters(1, Map.of());
+    TrafficCounters recovered = createCounters(11, Map.of());
+    String metrics = "process_uptime_seconds %s\noffpay_gateway_uploads_total{handling=\"a\"} %s\n";
+    recovered.addGateway(0, metrics.formatted(4, 70));
+    recovered.addGateway(1, metrics.formatted(4_000, 9_000));
+
+    assertThat(recovered.computeSample(outage, 0).uploadCount()).isEqualTo(70);
   }
 
   private static TrafficCounters createCounters(

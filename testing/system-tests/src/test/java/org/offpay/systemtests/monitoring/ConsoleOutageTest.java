@@ -74,6 +74,36 @@ class ConsoleOutageTest {
       assertThat(alert).containsText(Pattern.compile("cannot tell .* shard 0 is unreachable"));
       checkClusterDown(payee, lostNodes);
     }
+    checkStartDuringOutage(stranded.createPayment(2, payee, 1));
+  }
+
+  /** The gateway settles its spool as soon as the shard returns, before the console can poll. */
+  private void checkStartDuringOutage(SamplePayment payment) throws IOException {
+    test.getCluster().startServer(ServerId.ofGateway(0));
+    try (ConsolePage late =
+        ConsolePage.start(browser, test.getCluster().getDirectory().getPath())) {
+      late.page().navigate(late.link().toString());
+      assertThat(late.getFigure("Settled payments")).hasText("–");
+      assertThat(
+              late.page()
+                  .getByRole(AriaRole.ALERT)
+                  .evaluate("alert => getComputedStyle(alert, '::first-letter').textTransform"))
+          .isEqualTo("none");
+
+      for (int node = 0; node < NODE_COUNT; node++) {
+        test.getCluster().startServer(ServerId.ofNode(node));
+      }
+      test.settlePayment(payment);
+
+      // Two payments had settled before the outage, and two after it.
+      assertThat(late.getFigure("Settled payments")).hasText("4");
+      assertThat(
+              late.page()
+                  .evaluate(
+                      "async () => (await (await import('./api.js')).fetchData('overview', {}))"
+                          + ".overview.samples.reduce((sum, sample) => sum + sample.payment_count, 0)"))
+          .isEqualTo(2);
+    }
   }
 
   /** The console's server keeps answering, with the result of a poll that ended a minute ago. */
@@ -113,6 +143,7 @@ class ConsoleOutageTest {
     test.getBank().uploadPackets(0, List.of(payment.packet()));
     assertThat(page.locator(".figures"))
         .containsText(Pattern.compile("p99\\s*–\\s*\\d+ requests got no verdict"));
+    assertThat(page.locator("path.band")).hasAttribute("d", Pattern.compile("^M.*Z$"));
   }
 
   private void checkShardDown(SampleWallet payee, SampleWallet unreachable) {
