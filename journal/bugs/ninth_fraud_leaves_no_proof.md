@@ -19,6 +19,6 @@ payments and 2,048 overspends made a file of 2 GB, and `fraud list --json` ran o
 **What remains.** Some bound must exist. A payer can sign any number of payments with one serial at no cost, and proofs are kept for ever, so without one a single wallet could fill a shard's disks.
 Beyond it the payee still holds the signed payment and the signed rejection, which `fraud compensate` accepts. Proofs that 0.6.0 did not keep come back if the packet is uploaded again and is a serial conflict.
 
-**Test.** `SettlementTest.decide_manyConflicts_*`, which formerly required the 8, and `listEvidence_endlessConflicts_*` failed without the fix. `FraudProofsTest.createOtherPaymentsFilter_*` covers the repetition, and fails without the limit of 8.
+**Test.** `SettlementTest.decide_manyConflicts_*`, which formerly required the 8, and `listEvidence_endlessConflicts_*` failed without the fix. `FraudProofsTest.createOtherPaymentsFilter_*` covers the repetition, and fails without the limit of 8. `WalletLimitsTest.listFraudProofs_*` covers its use.
 
 **Cost.** One row with two payments and the allowance's terms for each further proof, kept for ever. The `fraud` command of 0.6.0 calls a ninth overspend's proof invalid.

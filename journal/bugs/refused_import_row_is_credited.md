@@ -15,5 +15,5 @@ and a dry run reports the others.
 
 **Cost.** One more request for each batch in a recovery period. A dry run of `import-wallets` with an unregistered wallet asks shard 0 whether that period runs.
 
-**A regression,** `dry_run_needs_shard_0`, was found by another independent model: every dry run asked, and so failed while shard 0 was down. Only its
-reproduction covers that. It was reported to fail before, and passes.
+**A regression,** `dry_run_needs_shard_0`, was found by another independent model: every dry run asked, and so failed while shard 0 was down. 
+`PolicyShardOutageTest.importWallets_*` covers it.

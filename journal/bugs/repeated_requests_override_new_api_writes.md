@@ -40,14 +40,14 @@ A third independent model found these, testing it, and reported that each reprod
 - `upgraded_restore_undoes_api_lockout`: the first fix had spared clusters that release 0.6.0 restored, whose `bank register` takes a `key_version` above 0 for an
   enrolment. They now report the higher key version too, and the policy's version plus 100 in their recovery period.
 
-`RestoredPolicyTest` failed with either of the first two fixes disabled. Only its reproduction covers the third, which needs release 0.6.0. All three pass.
+`RestoredPolicyTest` failed with either of the first two fixes disabled. For the third, `PoliciesTest` covers the policy's version; the key version takes the path of every restore. All three pass.
 
 **Cost.** In the recovery period of such a cluster, release 0.6.0's `bank register` fails after registering until the tools are upgraded, and a policy update takes 101 commits.
 
 **A regression** of the first of these, `stale_policy_answer_has_current_version`, was found by a fourth model: a retry was answered with the current version and its own, older policy, so an
 edit of that answer undid a later update. While lost versions remain, such a retry now gets the current version with the current policy. `RestoredPolicyTest` failed without that, and the reproduction passes.
 
-The fourth model found two more after a restore by release 0.6.0. Only their reproductions cover them.
+The fourth model found two more after a restore by release 0.6.0. `PoliciesTest` covers the first.
 
 - `upgraded_policy_update_overwrites_newer`: adding 100 to every version gave one policy two valid versions, so a stale update got 200. Only a version up to 100 is raised now,
   and the reproduction passes. So if such a backup's version was above 100, a new update does not outrank the lost ones.

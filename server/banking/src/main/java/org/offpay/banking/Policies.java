@@ -122,17 +122,21 @@ public final class Policies {
     return readPolicy()
         .thenCompose(
             latest ->
-                !bank.isRestored() || latest.version() > VersionedPolicy.MAX_LOST_VERSION_COUNT
+                !bank.isRestored()
+                        || computeUpdateVersion(latest.version(), true) == latest.version()
                     ? completedFuture(latest)
                     : checkIsRecovering()
                         .thenApply(
                             isRecovering ->
                                 new VersionedPolicy(
-                                    latest.version()
-                                        + (isRecovering
-                                            ? VersionedPolicy.MAX_LOST_VERSION_COUNT
-                                            : 0),
+                                    computeUpdateVersion(latest.version(), isRecovering),
                                     latest.policy())));
+  }
+
+  static long computeUpdateVersion(long storedVersion, boolean isRecovering) {
+    return isRecovering && storedVersion <= VersionedPolicy.MAX_LOST_VERSION_COUNT
+        ? storedVersion + VersionedPolicy.MAX_LOST_VERSION_COUNT
+        : storedVersion;
   }
 
   private static VersionedPolicy describeVersion(Versioned<StoredPolicy> stored) {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.microsoft.playwright.Page;
 import com.microsoft.playwright.options.AriaRole;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -14,6 +16,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 import org.offpay.admin.ServerId;
 import org.offpay.api.ErrorCode;
 import org.offpay.api.bank.Registration;
@@ -114,6 +117,19 @@ class PolicyShardOutageTest {
     TransactionRequest deposit = new TransactionRequest(remoteWallet, null, 70, "cash");
 
     assertThat(cluster.callBank(BankCalls.depositFunds(deposit)).amount()).isEqualTo(70);
+  }
+
+  @Test
+  void importWallets_dryRunOfRegisteredWallets_needsNoShard0(@TempDir Path directory)
+      throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("wallets.csv"),
+            "external_reference,display_name\n%1$s,%1$s".formatted(cardHolder.name()));
+
+    assertThat(
+            cluster.runOffpayJson("bank import-wallets --dry-run", file).get("row_count").asInt())
+        .isOne();
   }
 
   @Test

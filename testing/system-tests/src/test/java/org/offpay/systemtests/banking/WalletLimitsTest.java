@@ -31,6 +31,7 @@ import org.offpay.protocol.SignedPayment;
 import org.offpay.protocol.WalletId;
 import org.offpay.protocol.WalletKey;
 import org.offpay.protocol.crypto.SigningKey;
+import org.offpay.systemtests.support.TestCluster;
 
 /** The bounds on escrow, keys, names and numbers. */
 class WalletLimitsTest {
@@ -73,6 +74,22 @@ class WalletLimitsTest {
       cluster.runOffpay("bank policy --max-escrow=none --max-payment=1000").requireSuccess();
       cluster.waitForPolicy();
     }
+  }
+
+  @Test
+  void listFraudProofs_nineOverspendsOfOneAllowance_repeatsItsPaymentsEightTimes()
+      throws IOException {
+    SamplePayer payer = cluster.test.createPayer(1);
+    SampleWallet payee = cluster.test.createWallet(1);
+    cluster.settlePayment(payer, 0, payee, TestCluster.ESCROW_AMOUNT);
+    for (int serialIndex = 1; serialIndex <= 9; serialIndex++) {
+      cluster.uploadPayment(payer, serialIndex, payee, 1, Outcome.OVERSPEND);
+    }
+
+    assertThat(cluster.callBank(BankCalls.listFraudProofs(payer.wallet().id(), 0)).proofs())
+        .filteredOn(proof -> proof.rejectedPayment().payment().payer().equals(payer.wallet().id()))
+        .extracting(proof -> proof.otherPayments().size())
+        .containsExactly(1, 1, 1, 1, 1, 1, 1, 1, 0);
   }
 
   @Test
