@@ -8,6 +8,7 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.DoubleStream;
 import org.offpay.admin.provision.MonitoringTokens;
 import org.offpay.cluster.config.Address;
@@ -54,7 +55,7 @@ public final class MonitoringClient {
   }
 
   /**
-   * * Returns the Prometheus text, or nothing if the server does not answer. Fails if the server
+   * Returns the Prometheus text, or nothing if the server does not answer. Fails if the server
    * refuses the request, so that a running server is not mistaken for one that is down.
    */
   public CompletableFuture<Optional<String>> fetchMetrics(Address monitoringAddress) {
@@ -80,11 +81,17 @@ public final class MonitoringClient {
   }
 
   private CompletableFuture<HttpResponse<String>> sendRequest(URI uri) {
-    HttpRequest.Builder request = HttpRequest.newBuilder(uri).timeout(TIMEOUT);
+    HttpRequest.Builder request = HttpRequest.newBuilder(uri);
     tokens
         .findMetricsToken()
         .ifPresent(token -> request.header("Authorization", "Bearer " + token));
-    return HTTP.sendAsync(request.build(), BodyHandlers.ofString());
+    CompletableFuture<HttpResponse<String>> exchange =
+        HTTP.sendAsync(request.build(), BodyHandlers.ofString());
+    // HttpRequest.timeout would end with the headers. Only a cancellation closes the connection.
+    return exchange
+        .copy()
+        .orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .whenComplete((response, error) -> exchange.cancel(true));
   }
 
   private String requireBody(HttpResponse<String> response) {

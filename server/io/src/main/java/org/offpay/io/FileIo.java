@@ -8,10 +8,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Complete positional reads and writes, and directory listing. */
 public final class FileIo {
+  private static final Set<String> VOLUME_ENTRY_NAMES = Set.of("lost+found", ".snapshot", ".zfs");
+
   private FileIo() {}
 
   /** Throws {@link EOFException} if the file ends before {@code offset + byteCount}. */
@@ -44,6 +47,13 @@ public final class FileIo {
   public static FileChannel openOrCreate(Path file) throws IOException {
     return FileChannel.open(
         file, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+  }
+
+  /** As {@link #listDirectory}, without what a file system creates in the root of a new volume. */
+  public static List<Path> listContent(Path directory) throws IOException {
+    return listDirectory(directory).stream()
+        .filter(child -> !VOLUME_ENTRY_NAMES.contains(String.valueOf(child.getFileName())))
+        .toList();
   }
 
   /** Returns the children of {@code directory}, sorted by name. */

@@ -21,6 +21,7 @@ import org.offpay.admin.ServerId;
 import org.offpay.admin.provision.MonitoringTokens;
 import org.offpay.cluster.config.Address;
 import org.offpay.consensus.RaftHost;
+import org.offpay.io.FileIo;
 import org.offpay.localcluster.process.MachineCapacity;
 import org.offpay.localcluster.process.ServerProcess;
 
@@ -153,7 +154,14 @@ public final class LocalServers {
       process.kill();
     }
     RaftHost.deleteRecoveryRecords(clusterId);
-    FileUtils.deleteDirectory(directory.getPath().toFile());
+    Path path = directory.getPath();
+    for (Path child : FileIo.listContent(path)) {
+      FileUtils.forceDelete(child.toFile());
+    }
+    // The root of a volume cannot be deleted, and a link is the user's.
+    if (!Files.isSymbolicLink(path)) {
+      path.toFile().delete();
+    }
   }
 
   private synchronized List<ServerProcess> listProcesses() {

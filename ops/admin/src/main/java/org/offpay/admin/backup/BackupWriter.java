@@ -28,6 +28,7 @@ import org.offpay.cluster.config.Topology;
 import org.offpay.crypto.keyring.KeyRingDocument;
 import org.offpay.io.CorruptStorageException;
 import org.offpay.io.DurableFiles;
+import org.offpay.io.FileIo;
 import org.offpay.ledger.api.command.CutSnapshot;
 import org.offpay.ledger.api.query.ReadShard;
 import org.offpay.ledger.api.query.ShardState;
@@ -92,15 +93,15 @@ public final class BackupWriter {
       try {
         return writer.downloadCluster(hasLog);
       } catch (CorruptStorageException e) {
-        FileUtils.cleanDirectory(outputDirectory.toFile());
+        writer.deleteFiles();
       } catch (CompletionException e) {
         // A source has failed, and the next attempt selects the shard's new leader.
-        FileUtils.cleanDirectory(outputDirectory.toFile());
+        writer.deleteFiles();
         if (writer.preparedEpoch == 0 || ++failureCount == MAX_DOWNLOAD_FAILURES) {
           throw e;
         }
       } catch (IOException e) {
-        FileUtils.cleanDirectory(outputDirectory.toFile());
+        writer.deleteFiles();
         throw e;
       } finally {
         writer.releaseSources();
@@ -199,6 +200,12 @@ public final class BackupWriter {
             () ->
                 new IOException(
                     "no reachable replica of shard " + shard.id() + " is intact", damage));
+  }
+
+  private void deleteFiles() throws IOException {
+    for (Path child : FileIo.listContent(outputDirectory)) {
+      FileUtils.forceDelete(child.toFile());
+    }
   }
 
   /** A download that fills the volume would also fail the writes of a follower's log. */

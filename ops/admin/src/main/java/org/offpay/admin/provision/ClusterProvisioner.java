@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import org.apache.commons.io.file.PathUtils;
 import org.offpay.admin.ClusterDirectory;
 import org.offpay.admin.PendingFoundings;
 import org.offpay.admin.ServerId;
@@ -25,6 +24,7 @@ import org.offpay.cluster.tls.Role;
 import org.offpay.crypto.keyring.KeyFiles;
 import org.offpay.crypto.keyring.KeyRing;
 import org.offpay.crypto.keyring.KeyRingDocument;
+import org.offpay.io.FileIo;
 
 /**
  * Writes a cluster directory. Each server's subdirectory is self-contained and holds only that
@@ -117,7 +117,7 @@ public final class ClusterProvisioner {
 
   /** Throws unless {@code directory} is absent or empty. */
   public static void requireEmpty(Path directory) throws IOException {
-    if (Files.exists(directory) && !PathUtils.isEmptyDirectory(directory)) {
+    if (Files.exists(directory) && !FileIo.listContent(directory).isEmpty()) {
       throw new IllegalArgumentException(
           "directory " + directory + " is not empty, and offpay never overwrites keys or data");
     }

@@ -429,6 +429,28 @@ class BackupFaultTest {
     assertThatThrownBy(this::verifyBackup).hasMessageContaining(saved + " is damaged");
   }
 
+  @Test
+  void createAndRestore_linksToRootsOfNewVolumes_writeOnlyToThoseVolumes() throws IOException {
+    Path links = Files.createDirectory(root.resolve("links"));
+    for (String name : List.of("backup", "restored")) {
+      Files.createDirectories(root.resolve(name).resolve("lost+found"));
+      Files.createSymbolicLink(links.resolve(name), root.resolve(name));
+    }
+
+    BackupWriter.writeBackup(test.getCluster().getAdmin(), links.resolve("backup"));
+    restoreBackup(
+        links.resolve("restored"),
+        Long.MAX_VALUE,
+        (node, data, shard, files) -> {
+          assertThat(files).startsWith(root.resolve("restored"));
+          NodeServer.restoreReplica(node, data, shard, files);
+        });
+
+    assertThat(root.resolve("restored/cluster.json")).exists();
+    assertThat(root.resolve("restored/lost+found")).exists();
+    assertThat(root.resolve("restored/.incomplete")).doesNotExist();
+  }
+
   /** Restores to the time that the error of a verification names. */
   private BackupContent restoreToNamedTime(String directoryName) throws IOException {
     String message = catchThrowable(this::verifyBackup).getMessage();

@@ -1,7 +1,5 @@
 package org.offpay.admin.backup.restore;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -88,9 +86,8 @@ public record BackupRestorer(
       requireStoppedCluster();
     }
     base.verifyFiles();
-    Path parentDirectory =
-        Files.createDirectories(requireNonNull(directory.getPath().normalize().getParent()));
-    try (ReplayedCluster cluster = new ReplayedCluster(base, parentDirectory)) {
+    try (StagedCluster staged = new StagedCluster(directory.getPath());
+        ReplayedCluster cluster = new ReplayedCluster(base, staged.getWorkDirectory())) {
       BackupContent content = cluster.replayLogs(backup, options.untilMillis());
       // The serial floor must not fall back with a slow local clock.
       long nowMillis = Math.max(System.currentTimeMillis(), content.restoredToMillis());
@@ -120,31 +117,29 @@ public record BackupRestorer(
       RestoreHistory restores =
           earlier.addRestore(
               new Restore(point.serialFloor(), consumers, consumerIndexes, gapIndexes));
-      try (StagedCluster staged = new StagedCluster(directory.getPath())) {
-        ClusterProvisioner.createCluster(
-            staged.getDirectory(),
-            layout.withShardCount(shardCount),
-            (newOfflineDirectory, gateways) ->
-                offlineRing.restoreBank(
-                    rings,
-                    records.findRing(),
-                    content.restoredToMillis(),
-                    nowMillis,
-                    newOfflineDirectory,
-                    gateways,
-                    options.isRehearsal()),
-            base.manifest().foundingShardCount());
-        new ShardHistory(offlineDirectory).copyTo(staged.getDirectory().getOfflineDirectory());
-        restores.writeTo(staged.getDirectory().getOfflineDirectory());
-        if (!options.isRehearsal()) {
-          restores.writeTo(offlineDirectory);
-          records.copyFrom(offlineDirectory);
-        }
-        installReplicas(cluster, staged.getDirectory());
-        installPacketCopies(staged.getDirectory());
-        new PendingFoundings(staged.getDirectory()).addRestoredShards();
-        staged.publishFiles();
+      ClusterProvisioner.createCluster(
+          staged.getDirectory(),
+          layout.withShardCount(shardCount),
+          (newOfflineDirectory, gateways) ->
+              offlineRing.restoreBank(
+                  rings,
+                  records.findRing(),
+                  content.restoredToMillis(),
+                  nowMillis,
+                  newOfflineDirectory,
+                  gateways,
+                  options.isRehearsal()),
+          base.manifest().foundingShardCount());
+      new ShardHistory(offlineDirectory).copyTo(staged.getDirectory().getOfflineDirectory());
+      restores.writeTo(staged.getDirectory().getOfflineDirectory());
+      if (!options.isRehearsal()) {
+        restores.writeTo(offlineDirectory);
+        records.copyFrom(offlineDirectory);
       }
+      installReplicas(cluster, staged.getDirectory());
+      installPacketCopies(staged.getDirectory());
+      new PendingFoundings(staged.getDirectory()).addRestoredShards();
+      staged.publishFiles();
       return content;
     }
   }

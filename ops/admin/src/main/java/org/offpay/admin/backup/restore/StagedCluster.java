@@ -41,11 +41,16 @@ final class StagedCluster implements Closeable {
     if (!Files.exists(stagingDirectory)
         || Files.exists(ClusterDirectory.of(targetDirectory).configFile())) {
       ClusterProvisioner.requireEmpty(targetDirectory);
-    } else if (!FileIo.listDirectory(targetDirectory).equals(List.of(stagingDirectory))) {
+    } else if (!FileIo.listContent(targetDirectory).equals(List.of(stagingDirectory))) {
       throw new IOException(
           targetDirectory
               + " is not empty, and holds a part of an interrupted restore: start none of its servers, and use an empty directory");
     }
+  }
+
+  /** Returns a directory on the target's volume for temporary files. */
+  Path getWorkDirectory() {
+    return targetDirectory.resolve(STAGING_NAME);
   }
 
   ClusterDirectory getDirectory() {
