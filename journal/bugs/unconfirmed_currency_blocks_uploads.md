@@ -11,3 +11,5 @@ bank id in `cluster.json` if it has one, and accepts a gateway that answers `una
 **Other options.** Publishing the keys without the currency needs a new message, since every released phone requires both.
 
 **Test.** The script of this name in `tools/known-issues/regressions`.
+
+**Limit.** `wallet sync` uploads, but still exits with 1 until the confirmation: without the new keys it can verify no verdict. So the script checks the gateway's verdicts, where it had expected the command's summary.

@@ -20,8 +20,12 @@ seller.cluster = cluster = FaultCluster(
 cluster.start_cluster()
 status = run_logged(cluster, "status").stdout
 seller.run_logged("gateways")
+seller.run_logged("sync")
+verdict_counts = cluster.select_metrics("gateway-0", "^offpay_gateway_verdicts_total")
+run_logged(cluster, "bank", "policy", "--currency=EUR", "--minor-unit-digits=2", check=True)
 result = seller.run_logged("sync")
 report_violations(
-    ["the seller could not upload her payment"] * ("Packets uploaded: 1" not in result.stdout)
+    ["the bank has not decided the seller's payment"] * (not verdict_counts)
     + ["status omits the unconfirmed currency"] * (("--currency" in status) == IS_CONTROL)
+    + ["sync fails after the confirmation"] * bool(result.returncode)
 )
