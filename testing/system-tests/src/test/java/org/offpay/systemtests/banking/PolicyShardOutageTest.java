@@ -122,10 +122,18 @@ class PolicyShardOutageTest {
   @Test
   void importWallets_dryRunOfRegisteredWallets_needsNoShard0(@TempDir Path directory)
       throws IOException {
+    LedgerClient ledger = cluster.test.getCluster().getAdmin().getLedger();
+    String reference =
+        IntStream.iterate(0, index -> index + 1)
+            .mapToObj(index -> "imported-" + index)
+            .filter(text -> ledger.getDirectoryShard(text) == payee.id().shard())
+            .findFirst()
+            .orElseThrow();
+    cluster.callBank(BankCalls.registerWallet(new Registration(reference, reference, null)));
     Path file =
         Files.writeString(
             directory.resolve("wallets.csv"),
-            "external_reference,display_name\n%1$s,%1$s".formatted(cardHolder.name()));
+            "external_reference,display_name\n%1$s,%1$s".formatted(reference));
 
     assertThat(
             cluster.runOffpayJson("bank import-wallets --dry-run", file).get("row_count").asInt())

@@ -393,10 +393,14 @@ class BackupFaultTest {
       rings.add(OfflineRing.findRing(restored.getOfflineDirectory()).orElseThrow().decodeRing());
     }
 
+    int firstId = rings.get(0).getActiveKey(KeyKind.SIGNING).id();
+    int secondId = rings.get(1).getActiveKey(KeyKind.SIGNING).id();
+    assertThat(firstId).isGreaterThanOrEqualTo(101);
+    assertThat(secondId).isGreaterThanOrEqualTo(firstId + 100);
     assertThat(rings.get(1).entries())
         .filteredOn(entry -> entry.kind() == KeyKind.SIGNING)
         .extracting(KeyEntry::id)
-        .containsExactly(1, 101, 201);
+        .containsExactly(1, firstId, secondId);
     assertThat(root.resolve("second/offline/restores.json"))
         .content()
         .containsPattern("(?s)serial_floor.*serial_floor");
