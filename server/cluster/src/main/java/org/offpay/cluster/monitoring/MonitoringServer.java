@@ -91,6 +91,7 @@ public final class MonitoringServer implements AutoCloseable {
     new ProcessorMetrics().bindTo(registry);
     new UptimeMetrics().bindTo(registry);
     new ResidentMemoryMetrics().bindTo(registry);
+    new MachineMetrics().bindTo(registry);
     Gauge.builder(TOPOLOGY_FORMAT_METRIC, () -> Topology.FORMAT)
         .description("The latest format of the topology that this server reads")
         .register(registry);

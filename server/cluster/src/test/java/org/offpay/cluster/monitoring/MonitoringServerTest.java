@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -22,6 +23,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -61,6 +64,21 @@ class MonitoringServerTest {
             "offpay_uploads_total 3",
             "process_resident_memory_peak_bytes",
             "process_cpu_time_ns_total");
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void createRegistry_linux_countsCpuTimeAsTheJvmDoes() {
+    double jvmSeconds =
+        ProcessHandle.current().info().totalCpuDuration().orElseThrow().toMillis() / 1e3;
+
+    assertThat(sumCounters("offpay.process.cpu.seconds")).isBetween(jvmSeconds, jvmSeconds + 10);
+    assertThat(sumCounters("offpay.machine.cpu.seconds")).isGreaterThan(jvmSeconds);
+    assertThat(registry.find("offpay.machine.sent.bytes").functionCounter()).isNotNull();
+  }
+
+  private double sumCounters(String name) {
+    return registry.get(name).functionCounters().stream().mapToDouble(FunctionCounter::count).sum();
   }
 
   @ParameterizedTest

@@ -25,6 +25,7 @@ import org.offpay.client.ClientTls;
 import org.offpay.client.PublicCalls;
 import org.offpay.cluster.config.FileNames;
 import org.offpay.cluster.config.Topology;
+import org.offpay.cluster.config.Zones;
 import org.offpay.crypto.NativeCryptoProvider;
 import org.offpay.protocol.BankId;
 import org.offpay.protocol.keys.BankKeys;
@@ -54,7 +55,8 @@ public final class BankConnection implements AutoCloseable {
     Topology complete = admin.getLedger().getTopology();
     topology =
         complete.withGateways(
-            complete.gateways().stream().filter(Topology.Gateway::servesPublicApi).toList());
+            Zones.interleaveGateways(
+                complete.gateways().stream().filter(Topology.Gateway::servesPublicApi).toList()));
     publicClient = createPublicClient(ConnectionProfile.UNTIMED);
     bankClient =
         new GatewayClient(
@@ -75,8 +77,8 @@ public final class BankConnection implements AutoCloseable {
   }
 
   /**
-   * Returns the topology at connection time, without bank gateways. A gateway's index is its
-   * position in it.
+   * Returns the topology at connection time, without bank gateways, and with the others in the
+   * order that phones get. A gateway's index is its position in it.
    */
   public Topology getTopology() {
     return topology;

@@ -5,6 +5,7 @@ import static org.offpay.admin.MonitoringClient.sumSeries;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -84,6 +85,23 @@ public final class ClusterMeter {
         (long) (totalBytes - raftLogBytes), (long) raftLogBytes, (long) maxRssBytes);
   }
 
+  boolean isLocal() {
+    return localCluster != null;
+  }
+
+  List<ServerId> listServers() {
+    return servers;
+  }
+
+  String getHost(ServerId server) {
+    return server.getMonitoringAddress(topology).host();
+  }
+
+  /** Returns the Prometheus text of {@code server}, if it answers. */
+  CompletableFuture<Optional<String>> fetchMetrics(ServerId server) {
+    return monitoring.fetchMetrics(server.getMonitoringAddress(topology));
+  }
+
   int getReplicaCount() {
     return topology.getShard(0).replicas().size();
   }
@@ -105,8 +123,7 @@ public final class ClusterMeter {
   }
 
   private CompletableFuture<Void> scrapeServer(ServerId server, Map<ServerId, String> texts) {
-    return monitoring
-        .fetchMetrics(server.getMonitoringAddress(topology))
+    return fetchMetrics(server)
         .thenAccept(metrics -> metrics.ifPresent(text -> texts.put(server, text)));
   }
 }

@@ -1,11 +1,16 @@
 package org.offpay.bench.cluster;
 
+import static org.offpay.bench.history.HistoryClock.MICROS_PER_SECOND;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.offpay.admin.ServerId.Kind;
+import org.offpay.bench.history.HistoryClock;
 import org.offpay.bench.report.Report.ShardFigures;
 import org.offpay.bench.report.ResourceFigures;
+import org.offpay.bench.report.WorkCosts;
 import org.offpay.ledger.api.query.ShardState;
 
 /** What a cluster used between the first scheduled send and the last verdict. */
@@ -13,6 +18,8 @@ public final class MeasurementWindow {
   private final ClusterMeter meter;
   private final List<ShardState> initialShards;
   private final long initialLedgerBytes;
+  private final CompletableFuture<ServerSampler> sampler = new CompletableFuture<>();
+  private final CompletableFuture<Double> endSeconds = new CompletableFuture<>();
   private final CompletableFuture<UsageSample> startSample = new CompletableFuture<>();
   private final CompletableFuture<UsageSample> endSample = new CompletableFuture<>();
 
@@ -26,13 +33,34 @@ public final class MeasurementWindow {
   /** Samples in the background, because a server that is down must not delay the load. */
   public void markStart() {
     startSample.completeAsync(meter::sampleUsage);
+    sampler.complete(new ServerSampler(meter, HistoryClock.getMicros()));
+    sampler.join().sampleServers(/* skipsBusy= */ true);
+  }
+
+  /** Samples the servers once a second from {@link #markStart} on, until {@link #markEnd}. */
+  public void sampleUntilEnd() throws InterruptedException {
+    ServerSampler started = sampler.join();
+    for (long micros = HistoryClock.getMicros();
+        !endSeconds.isDone();
+        micros += MICROS_PER_SECOND) {
+      started.sampleServers(/* skipsBusy= */ true);
+      HistoryClock.sleepUntil(micros + MICROS_PER_SECOND);
+    }
   }
 
   public void markEnd() {
+    endSeconds.complete(sampler.join().getElapsedSeconds());
+    sampler.join().sampleServers(/* skipsBusy= */ false);
     endSample.complete(meter.sampleUsage());
   }
 
-  public ResourceFigures computeFigures() {
+  /** Reads the servers' counts once the slow phones have ended too. */
+  public void markDrained() {
+    sampler.join().sampleServers(/* skipsBusy= */ false).join();
+  }
+
+  /** Takes the {@code costs} of the work, unless the run did no cryptography. */
+  public ResourceFigures computeFigures(@Nullable WorkCosts costs) {
     UsageSample start = startSample.join();
     UsageSample end = endSample.join();
     List<ShardFigures> shards = computeShardFigures();
@@ -40,13 +68,22 @@ public final class MeasurementWindow {
     double growthBytes = (double) meter.measureNodeFootprint().ledgerBytes() - initialLedgerBytes;
     UsageSample latest = meter.sampleUsage();
     return new ResourceFigures(
-        end.computeCpuSeconds(Kind.GATEWAY, start),
-        end.computeCpuSeconds(Kind.NODE, start),
+        computeCpuSeconds(Kind.GATEWAY),
+        computeCpuSeconds(Kind.NODE),
         end.generatorCpuSeconds() - start.generatorCpuSeconds(),
         latest.computeMaxRssMib(Kind.NODE),
         latest.computeMaxRssMib(Kind.GATEWAY),
         paymentCount == 0 ? 0 : growthBytes / meter.getReplicaCount() / paymentCount,
-        shards);
+        shards,
+        sampler.join().computeActivity(endSeconds.join()),
+        costs);
+  }
+
+  /** The operating system also counts what a local server uses while it cannot answer. */
+  private double computeCpuSeconds(Kind kind) {
+    return meter.isLocal()
+        ? endSample.join().computeCpuSeconds(kind, startSample.join())
+        : sampler.join().sumCpuSeconds(kind, endSeconds.join());
   }
 
   private List<ShardFigures> computeShardFigures() {

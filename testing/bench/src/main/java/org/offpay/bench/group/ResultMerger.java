@@ -95,6 +95,9 @@ public final class ResultMerger {
             ? report.faults()
             : ExternalFaults.shiftToHistoryFile(externalFaults, first.findings().loadStartMicros());
     Map<String, Object> details = new TreeMap<>();
+    details.put(
+        Report.CHECK_SECONDS,
+        parts.stream().mapToDouble(part -> part.report().getCheckSeconds()).max().orElseThrow());
     details.put("generator_count", parts.size());
     details.put("clock_margin_us", clockMarginMicros);
     details.put(Report.EXEMPTED_COUNTS, exemptedCounts);

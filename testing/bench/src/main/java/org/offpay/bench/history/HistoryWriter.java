@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntUnaryOperator;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -83,10 +84,16 @@ public final class HistoryWriter {
   private final Plan plan;
   private final long originMicros;
   private final long bankOriginMicros;
+  private final IntUnaryOperator gatewayNumbers;
   private final OutputStream output;
 
   private HistoryWriter(
-      History history, long originMicros, long bankClockOffsetMicros, OutputStream output) {
+      History history,
+      long originMicros,
+      long bankClockOffsetMicros,
+      IntUnaryOperator gatewayNumbers,
+      OutputStream output) {
+    this.gatewayNumbers = gatewayNumbers;
     bankOriginMicros = originMicros + bankClockOffsetMicros;
     this.history = history;
     this.plan = history.plan();
@@ -94,12 +101,24 @@ public final class HistoryWriter {
     this.output = output;
   }
 
-  /** Writes {@code history} with its times shifted to {@link #LOAD_START_MICROS}. */
+  /**
+   * Writes {@code history} with its times shifted to {@link #LOAD_START_MICROS}, and its gateway
+   * indexes mapped by {@code gatewayNumbers}.
+   */
   public static void writeFile(
-      History history, long loadStartMicros, long bankClockOffsetMicros, Path file)
+      History history,
+      long loadStartMicros,
+      long bankClockOffsetMicros,
+      IntUnaryOperator gatewayNumbers,
+      Path file)
       throws IOException {
     try (OutputStream output = Files.newOutputStream(file)) {
-      new HistoryWriter(history, loadStartMicros - LOAD_START_MICROS, bankClockOffsetMicros, output)
+      new HistoryWriter(
+              history,
+              loadStartMicros - LOAD_START_MICROS,
+              bankClockOffsetMicros,
+              gatewayNumbers,
+              output)
           .writeAllLines();
     } catch (UncheckedIOException exception) {
       throw exception.getCause();
@@ -200,13 +219,15 @@ public final class HistoryWriter {
               "upload",
               original == PaymentTable.NO_ORIGINAL ? null : formatPaymentId(original),
               original == payment,
-              log.getGateway(upload),
+              gatewayNumbers.applyAsInt(log.getGateway(upload)),
               log.getStartMicros(request) - originMicros,
               log.getEndMicros(upload) - originMicros,
               decoded == null ? null : decoded.outcome(),
               verdict == null ? null : HexFormat.of().formatHex(Sha256.computeDigest(verdict)),
               acceptances.isEmpty() ? null : acceptances.get(0).micros() - originMicros,
-              acceptances.isEmpty() ? null : acceptances.get(0).gateway(),
+              acceptances.isEmpty()
+                  ? null
+                  : gatewayNumbers.applyAsInt(acceptances.get(0).gateway()),
               decoded == null || !decoded.isReceipt()
                   ? null
                   : decoded.decidedAtMillis() * HistoryClock.MICROS_PER_MILLI - bankOriginMicros));
@@ -218,7 +239,7 @@ public final class HistoryWriter {
         new ReadLine(
             "read",
             formatWallet(read.wallet()),
-            read.gateway(),
+            read.gateway() < 0 ? read.gateway() : gatewayNumbers.applyAsInt(read.gateway()),
             read.startMicros() - originMicros,
             read.endMicros() - originMicros,
             read.balance(),

@@ -39,6 +39,7 @@ final class DatagramSync {
   private final LoopTimer timer;
   private final int phone = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
   private final long startMicros = HistoryClock.getMicros();
+  private final long startNanos = System.nanoTime();
   private final List<Transmission> transmissions = new ArrayList<>();
   private final Set<byte[]> sentDatagrams = Collections.newSetFromMap(new IdentityHashMap<>());
 
@@ -51,7 +52,7 @@ final class DatagramSync {
   private long lastSendMicros;
   private long deliveryMicros;
   private int retryAfterSeconds;
-  private boolean isFirstTimeout = true;
+  private boolean hasReportedSilence;
   private boolean isStopped;
 
   DatagramSync(
@@ -127,8 +128,11 @@ final class DatagramSync {
   }
 
   private void handleTimeout() {
-    boolean isSilent = isFirstTimeout && !exchange.hasAnswer();
-    isFirstTimeout = false;
+    boolean isSilent =
+        !hasReportedSilence
+            && !exchange.hasAnswer()
+            && System.nanoTime() - startNanos >= DatagramExchange.FIRST_TIMEOUT_NANOS;
+    hasReportedSilence |= isSilent;
     advanceExchange();
     if (isSilent && !isStopped) {
       listener.handleSilence();

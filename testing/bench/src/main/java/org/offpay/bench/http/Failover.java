@@ -1,19 +1,12 @@
 package org.offpay.bench.http;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 import org.offpay.client.RetrySchedule;
 
-/** The retries of one phone: its own order of the gateways, and the shipped client's delays. */
+/** The retries of one phone: the shipped client's order of the gateways and its delays. */
 final class Failover {
   private final int gatewayCount;
-
-  /** Empty until the first retry. */
-  private final List<Integer> gateways = new ArrayList<>();
 
   private int gateway;
   private RetrySchedule schedule;
@@ -38,11 +31,7 @@ final class Failover {
   }
 
   int takeNextGateway() {
-    if (gateways.isEmpty()) {
-      IntStream.range(0, gatewayCount).forEach(gateways::add);
-      Collections.shuffle(gateways, ThreadLocalRandom.current());
-    }
-    gateway = gateways.get((gateways.indexOf(gateway) + 1) % gatewayCount);
+    gateway = (gateway + 1) % gatewayCount;
     return gateway;
   }
 

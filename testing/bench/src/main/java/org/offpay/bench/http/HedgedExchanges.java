@@ -57,7 +57,7 @@ final class HedgedExchanges {
   void startAttempt(int gateway, boolean isSlow) {
     Exchange exchange =
         new Exchange(
-            loop.eventLoop, callFactory, operation.isHangup(), gateway, this::handleAttempt);
+            loop.eventLoop, this::createCall, operation.isHangup(), gateway, this::handleAttempt);
     running.add(exchange);
     attemptCount++;
     if (loop.profile.isHedged()
@@ -82,6 +82,30 @@ final class HedgedExchanges {
     List.copyOf(running).forEach(exchange -> exchange.abort("cancelled"));
     if (refusal != null) {
       listener.handleLostAttempt(refusal, /* hasFailed= */ true);
+    }
+  }
+
+  private ApiCall<?> createCall() {
+    if (running.size() > 1) {
+      loop.eventLoop.execute(this::withdrawProbes);
+    }
+    return callFactory.get();
+  }
+
+  /**
+   * The shipped client holds back its other attempts until the one that has a connection is
+   * overdue.
+   */
+  private void withdrawProbes() {
+    for (Exchange exchange : List.copyOf(running)) {
+      if (!isOver
+          && refusal == null
+          && !exchange.isConnected()
+          && running.stream().anyMatch(Exchange::isConnected)) {
+        attemptCount--;
+        exchange.abort("another attempt connected first");
+        scheduleHedge(HistoryClock.getMicros());
+      }
     }
   }
 

@@ -6,6 +6,7 @@ import static org.offpay.bench.history.HistoryClock.MICROS_PER_SECOND;
 import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.offpay.bench.check.Check;
 import org.offpay.bench.check.HistoryChecker;
@@ -20,6 +21,7 @@ import org.offpay.bench.http.UploadOperation;
 import org.offpay.bench.plan.Plan;
 import org.offpay.bench.setup.ClusterFixture;
 import org.offpay.crypto.NativeCryptoProvider;
+import org.offpay.protocol.Verdict;
 import org.offpay.protocol.keys.BankKeys;
 
 /** Completes a history after the load, with the final ledger and a snapshot, and checks it. */
@@ -53,12 +55,13 @@ final class LedgerAudit {
     if (fixture.getGenerator().isFirst()) {
       history.snapshots().add(fixture.takeSnapshot());
     }
-    context.reportStep("checking the history");
     BankKeys keys = fixture.getConnection().fetchKeys();
-    createChecker()
-        .checkHistory(
-            verdict -> keys.verifySignature(NativeCryptoProvider.INSTANCE, verdict),
-            context.violations());
+    Predicate<Verdict> verifier =
+        verdict -> keys.verifySignature(NativeCryptoProvider.INSTANCE, verdict);
+    fixture.measureStep(
+        "checking payments",
+        plan.payments().size(),
+        () -> createChecker().checkHistory(verifier, context.violations()));
     if (fixture.getGenerator().count() == 1) {
       long depositTotal = history.sumDeposits();
       HistoryChecker.checkSnapshots(history.snapshots(), depositTotal, context.violations());
@@ -71,15 +74,21 @@ final class LedgerAudit {
             .filter(model.getResults()::isUnanswered)
             .toArray();
     if (isTrueForAny("unanswered", payments.length > 0)) {
-      context.reportStep("checking payments whose verdict no client read: " + payments.length);
-      OptionalLong failedReadMicros = waitForSettlement(payments);
-      UploadOperation.uploadOnce(fixture.getConnection().getPublicClient(), history, payments);
-      failedReadMicros.ifPresent(
-          micros ->
-              createChecker()
-                  .reportMissingPayments(history.hangupReads(), micros, context.violations()));
-      model = new LedgerModel(history, conditions);
+      fixture.measureStep(
+          "checking payments whose verdict no client read",
+          payments.length,
+          () -> checkAndUpload(payments));
     }
+  }
+
+  private void checkAndUpload(int[] payments) throws InterruptedException {
+    OptionalLong failedReadMicros = waitForSettlement(payments);
+    UploadOperation.uploadOnce(fixture.getConnection().getPublicClient(), history, payments);
+    failedReadMicros.ifPresent(
+        micros ->
+            createChecker()
+                .reportMissingPayments(history.hangupReads(), micros, context.violations()));
+    model = new LedgerModel(history, conditions);
   }
 
   /**
@@ -123,8 +132,10 @@ final class LedgerAudit {
     if (hasExpiringPayers && expiryMicros < HistoryClock.getMicros() + SETTLEMENT_TIMEOUT_MICROS) {
       HistoryClock.sleepUntil(expiryMicros + MICROS_PER_SECOND);
     }
-    context.reportStep("reading the final ledger: " + plan.activeWalletCount());
-    fixture.readLedger(history.walletIds(), history.finalReads());
+    fixture.measureStep(
+        "reading the final ledger",
+        plan.activeWalletCount(),
+        () -> fixture.readLedger(history.walletIds(), history.finalReads()));
     long deadlineMicros = HistoryClock.getMicros() + SETTLEMENT_TIMEOUT_MICROS;
     for (int round = 0;
         hasExpiringPayers

@@ -78,7 +78,9 @@ final class PhoneHoldings {
   /** Gives every phone the bank's keys and the deny list that one has received. */
   void storeVersions(long newBankVersion, SyncStatus status) {
     bankVersion = newBankVersion;
-    denyListChecksum = status.versions().denyList();
+    if (status.versions().denyList() != WalletVersions.UNKNOWN) {
+      denyListChecksum = status.versions().denyList();
+    }
   }
 
   StatementPosition getStatementPosition(int wallet) {

@@ -210,6 +210,7 @@ final class PhoneLoad {
         }
       }
       if (response.status() != null) {
+
         holdings.storeVersions(response.bankVersion(), response.status());
       }
       boolean hasPage = statementRead != NONE && storePage(response, attempt);

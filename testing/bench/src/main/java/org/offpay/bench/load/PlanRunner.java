@@ -88,6 +88,8 @@ public final class PlanRunner {
     countSeals(load.statistics());
     Map<String, Object> details = new TreeMap<>(preparation.getIssueFigures());
     details.putAll(load.extraFigures());
+    details.put("steps", fixture.listSteps());
+    details.put(Report.CHECK_SECONDS, HistoryClock.toSeconds(HistoryClock.getMicros() - endMicros));
     details.put(Report.EXEMPTED_COUNTS, context.violations().listExemptionCounts());
     if (!load.faults().isEmpty()) {
       details.put("shard_replicas", layout.shardReplicas());
@@ -99,7 +101,7 @@ public final class PlanRunner {
             fixture.computeSetupSeconds(start.micros()),
             fixture.getCryptoRooflineMicros(),
             load.faults(),
-            window.computeFigures(),
+            window.computeFigures(fixture.measureWorkCosts(workload)),
             load.statistics().computeFigures(),
             details);
     return new RunResult(

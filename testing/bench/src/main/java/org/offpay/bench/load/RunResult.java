@@ -3,6 +3,7 @@ package org.offpay.bench.load;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -30,7 +31,15 @@ public record RunResult(
     ViolationCollector violations) {
 
   public void writeHistory(Path file) throws IOException {
-    HistoryWriter.writeFile(history, loadStart.micros(), model.getBankClockOffsetMicros(), file);
+    // The file numbers the public gateways in order of id, whatever their zones.
+    List<Integer> sortedIds = layout.gatewayIds().stream().sorted().toList();
+    int[] numbers = layout.gatewayIds().stream().mapToInt(sortedIds::indexOf).toArray();
+    HistoryWriter.writeFile(
+        history,
+        loadStart.micros(),
+        model.getBankClockOffsetMicros(),
+        gateway -> numbers[gateway],
+        file);
   }
 
   /** Returns the upload deadline of each expiring allowance, on the history file's clock. */

@@ -89,11 +89,15 @@ final class TimedLoad {
       }
       HistoryClock.sleepUntil(startMicros);
       window.markStart();
+      if (fixture.getGenerator().isFirst()) {
+        tasks.startTask(window::sampleUntilEnd);
+      }
       tasks.startTask(concurrentTask);
       fixture.getProgress().reportStep("sending timed uploads: " + schedule.getUploadCount());
       tasks.waitForAll();
     }
     sleepUntilSecond(workload.getDurationSeconds());
+    window.markDrained();
     summarizeUploads();
     return new LoadResult(
         statistics, injector.listFaults(), injector.listDowntimes(), listExtraFigures());
@@ -138,6 +142,8 @@ final class TimedLoad {
     if (requests.length == 0) {
       sleepUntilSecond(workload.getDurationSeconds());
     }
+    // The servers work for all generators.
+    context.runStep(Check.SETTLEMENT, () -> fixture.getGroup().waitForAll("answered"));
     window.markEnd();
   }
 

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.offpay.bench.BenchmarkJson;
 import org.offpay.bench.report.TrafficFigures.Percentiles;
 import org.offpay.bench.workload.Fault;
@@ -31,6 +32,9 @@ public record Report(
     Map<String, Object> details) {
   /** The detail that counts, by exemption, the payments that passed only because of it. */
   public static final String EXEMPTED_COUNTS = "exempted_counts";
+
+  /** The detail with the time from the end of the load to the end of the checks. */
+  public static final String CHECK_SECONDS = "check_s";
 
   private static final int FORMAT_VERSION = 1;
 
@@ -83,24 +87,47 @@ public record Report(
     ObjectNode json = BenchmarkJson.MAPPER.createObjectNode();
     json.put("format_version", FORMAT_VERSION).put("name", workload.name());
     json.put("passed", hasPassed()).setAll(BenchmarkJson.MAPPER.<ObjectNode>valueToTree(this));
-    for (String group : List.of("details", "resources", "traffic")) {
+    for (String group : List.of("details", "resources", "activity", "traffic")) {
       json.setAll((ObjectNode) json.remove(group));
     }
+    json.put("cpu_limit_s", computeCpuLimitSeconds());
     json.set("workload", json.remove("workload"));
     Files.writeString(file, json.toPrettyString() + "\n");
   }
 
-  /** Returns a few lines for the terminal. */
+  public double getCheckSeconds() {
+    return ((Number) details.getOrDefault(CHECK_SECONDS, 0)).doubleValue();
+  }
+
+  /** Returns the least CPU time that the run's work needs, or null if it did no cryptography. */
+  @Nullable Double computeCpuLimitSeconds() {
+    WorkCosts costs = resources.costs();
+    return costs == null
+        ? null
+        : costs.computeLimitSeconds(traffic, resources.activity().handshakeCount());
+  }
+
+  /** Returns the figures, where the time went, and the violations, for the terminal. */
   public String formatSummary() {
-    if (!hasPassed()) {
-      return "FAILED " + workload.name() + "\n  " + String.join("\n  ", violations) + "\n";
-    }
+    String failure =
+        hasPassed()
+            ? ""
+            : "\nFAILED " + workload.name() + "\n  " + String.join("\n  ", violations) + "\n";
+    return formatTraffic()
+        + "\n"
+        + new TimeTable(this).formatTable()
+        + "\n"
+        + new TimelinePlot(this).formatPlot()
+        + failure;
+  }
+
+  private String formatTraffic() {
     double microsPerCpuSecond =
         traffic.newPaymentCount() == 0 ? Double.NaN : 1e6 / traffic.newPaymentCount();
     return String.format(
         Locale.ROOT,
         """
-        PASSED %s
+        %s %s
           phones        %,d (%,.0f/s), %s
           uploads       %,d (%,.0f/s), %s
           new payments  %,d (%,.0f/s)
@@ -111,6 +138,7 @@ public record Report(
           CPU per new payment: gateways %.1f us, nodes %.1f us (crypto roofline %.1f us)
           exempted      %s
         """,
+        hasPassed() ? "PASSED" : "FAILED",
         workload.name(),
         traffic.phoneLatencyMs().count(),
         traffic.phonesPerSecond(),

@@ -2,6 +2,7 @@ package org.offpay.bench.report;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.offpay.bench.report.Report.ShardFigures;
 
 /**
@@ -16,7 +17,9 @@ public record ResourceFigures(
     double maxNodeRssMib,
     double maxGatewayRssMib,
     double diskBytesPerPayment,
-    List<ShardFigures> shards) {
+    List<ShardFigures> shards,
+    ServerActivity activity,
+    @JsonProperty("work_costs_us") @Nullable WorkCosts costs) {
 
   public ResourceFigures withGeneratorCpuSeconds(double seconds) {
     return new ResourceFigures(
@@ -26,6 +29,8 @@ public record ResourceFigures(
         maxNodeRssMib,
         maxGatewayRssMib,
         diskBytesPerPayment,
-        shards);
+        shards,
+        activity,
+        costs);
   }
 }

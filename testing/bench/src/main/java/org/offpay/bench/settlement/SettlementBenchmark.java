@@ -93,7 +93,7 @@ public final class SettlementBenchmark {
       MeasurementWindow window = new MeasurementWindow(fixture.getMeter());
       long startMicros = sendPayments(fixture, streams, window);
       double followerLagSeconds = measureFollowerLag(fixture);
-      ResourceFigures resources = window.computeFigures();
+      ResourceFigures resources = window.computeFigures(null);
       checkPaymentCount(streams, resources.shards());
       auditLedger(fixture, wallets, history, streams);
       return new Report(
@@ -147,9 +147,13 @@ public final class SettlementBenchmark {
       long endMicros = startMicros + HistoryClock.toMicros(workload.getDurationSeconds());
       BatchSubmitter submitter = new BatchSubmitter(client, statistics, violations, startMicros);
       streams.forEach(stream -> tasks.startTask(() -> stream.sendUntil(endMicros, submitter)));
-      tasks.waitForAll();
-      submitter.waitForDecisions();
-      window.markEnd();
+      try (BackgroundTasks sampling = new BackgroundTasks("sampling")) {
+        sampling.startTask(window::sampleUntilEnd);
+        tasks.waitForAll();
+        submitter.waitForDecisions();
+        window.markEnd();
+        window.markDrained();
+      }
       return startMicros;
     }
   }

@@ -1,26 +1,47 @@
 package org.offpay.bench.setup;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.offpay.admin.ServerId;
 import org.offpay.bench.Progress;
 import org.offpay.bench.cluster.BankConnection;
 import org.offpay.bench.cluster.ClusterMeter;
 import org.offpay.bench.cluster.TargetCluster;
+import org.offpay.bench.cluster.UsageSample;
 import org.offpay.bench.group.GeneratorGroup;
 import org.offpay.bench.group.GeneratorId;
 import org.offpay.bench.history.HistoryClock;
 import org.offpay.bench.history.ReadLog;
 import org.offpay.bench.history.SnapshotRead;
 import org.offpay.bench.plan.Plan;
+import org.offpay.bench.report.WorkCosts;
+import org.offpay.bench.workload.Workload;
 import org.offpay.client.BankCalls;
 import org.offpay.crypto.CryptoRoofline;
 import org.offpay.transport.Futures;
 
 /** One generator's use of a cluster: its connections, its policy change and its money. */
 public final class ClusterFixture implements AutoCloseable {
+  /** A step of the set-up or of the checks. */
+  public interface Step {
+    void run() throws InterruptedException;
+  }
+
+  /** What a step cost. The servers' time includes their work for other generators. */
+  public record StepFigures(
+      String step,
+      long count,
+      double seconds,
+      @JsonProperty("generator_cpu_s") double generatorCpuSeconds,
+      @JsonProperty("server_cpu_s") double serverCpuSeconds) {}
+
   private final long startMicros = HistoryClock.getMicros();
   private final TargetCluster target;
   private final GeneratorId generator;
@@ -31,6 +52,7 @@ public final class ClusterFixture implements AutoCloseable {
   private final CryptoRoofline cryptoRoofline = new CryptoRoofline();
   private final double cryptoRooflineMicros;
   private Optional<PolicyOverride> policyOverride = Optional.empty();
+  private final List<StepFigures> steps = new ArrayList<>();
   private int exportCount;
   private SnapshotRead baseline = new SnapshotRead(0, 0, 0, 0);
 
@@ -59,11 +81,37 @@ public final class ClusterFixture implements AutoCloseable {
     }
     group.waitForAll("connected");
     GeneratorWallets wallets = new GeneratorWallets(connection, plan, generator, deposits.length);
-    progress.reportStep("registering wallets: " + plan.getWalletCount());
-    wallets.registerAll();
-    progress.reportStep("funding wallets: " + deposits.length);
-    wallets.depositAll(deposits);
+    measureStep("registering wallets", plan.getWalletCount(), wallets::registerAll);
+    measureStep("funding wallets", deposits.length, () -> wallets.depositAll(deposits));
     return wallets;
+  }
+
+  /** Announces and runs a step that handles {@code count} items, and records its cost. */
+  public StepFigures measureStep(String description, long count, Step step)
+      throws InterruptedException {
+    progress.reportStep(description + ": " + count);
+    UsageSample before = meter.sampleUsage();
+    long stepMicros = HistoryClock.getMicros();
+    step.run();
+    double seconds = HistoryClock.toSeconds(HistoryClock.getMicros() - stepMicros);
+    UsageSample after = meter.sampleUsage();
+    double serverSeconds =
+        Stream.of(ServerId.Kind.values())
+            .mapToDouble(kind -> after.computeCpuSeconds(kind, before))
+            .sum();
+    StepFigures figures =
+        new StepFigures(
+            description,
+            count,
+            seconds,
+            after.generatorCpuSeconds() - before.generatorCpuSeconds(),
+            serverSeconds);
+    steps.add(figures);
+    return figures;
+  }
+
+  public List<StepFigures> listSteps() {
+    return List.copyOf(steps);
   }
 
   /** Takes a snapshot, and subtracts what the cluster held before {@link #createWallets}. */
@@ -122,6 +170,10 @@ public final class ClusterFixture implements AutoCloseable {
   /** Measures one round of the roofline's work under the machine's present load. */
   public double measureCryptoMicros() {
     return cryptoRoofline.measureRound();
+  }
+
+  public WorkCosts measureWorkCosts(Workload workload) {
+    return WorkCostMeter.measureCosts(cryptoRooflineMicros, workload.serialsPerAllowance());
   }
 
   public double getCryptoRooflineMicros() {

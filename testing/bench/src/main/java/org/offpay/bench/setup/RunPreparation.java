@@ -4,11 +4,7 @@ import static org.offpay.bench.history.HistoryClock.NEVER;
 
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.offpay.admin.ServerId;
-import org.offpay.bench.Progress;
 import org.offpay.bench.cluster.BankConnection;
-import org.offpay.bench.cluster.ClusterMeter;
-import org.offpay.bench.cluster.UsageSample;
 import org.offpay.bench.history.History;
 import org.offpay.bench.history.HistoryClock;
 import org.offpay.bench.http.UploadOperation;
@@ -28,8 +24,7 @@ public final class RunPreparation {
   private final GeneratorWallets wallets;
   private final History history;
   private final Plan plan;
-  private final Progress progress;
-  private final ClusterMeter meter;
+  private final ClusterFixture fixture;
   private final PlannedTickets tickets;
   private final PacketFactory packetFactory;
   private final StepTimer issueTimer = new StepTimer(100);
@@ -42,10 +37,6 @@ public final class RunPreparation {
   /** The work for either the expiring payers or the others. */
   private record Share(int[] allowances, int[] payments, long packetCount, int[] historyPayments) {}
 
-  private interface Step {
-    void run() throws InterruptedException;
-  }
-
   /** The cost per item of a step: a conservative default until enough items have been timed. */
   private final class StepTimer {
     private static final int MIN_SAMPLE_COUNT = 20_000;
@@ -56,23 +47,23 @@ public final class RunPreparation {
       microsPerItem = defaultMicrosPerItem;
     }
 
-    void runStep(String description, long itemCount, Step step) throws InterruptedException {
+    /** Returns the servers' CPU time. */
+    double runStep(String description, long itemCount, ClusterFixture.Step step)
+        throws InterruptedException {
       if (itemCount == 0) {
-        return;
+        return 0;
       }
-      progress.reportStep(description + ": " + itemCount);
-      long startMicros = HistoryClock.getMicros();
-      step.run();
+      ClusterFixture.StepFigures figures = fixture.measureStep(description, itemCount, step);
       if (itemCount >= MIN_SAMPLE_COUNT) {
-        microsPerItem = (double) (HistoryClock.getMicros() - startMicros) / itemCount;
+        microsPerItem = figures.seconds() * HistoryClock.MICROS_PER_SECOND / itemCount;
       }
+      return figures.serverCpuSeconds();
     }
   }
 
   public RunPreparation(ClusterFixture fixture, GeneratorWallets wallets, History history) {
     this.connection = fixture.getConnection();
-    this.meter = fixture.getMeter();
-    this.progress = fixture.getProgress();
+    this.fixture = fixture;
     this.wallets = wallets;
     this.history = history;
     this.plan = history.plan();
@@ -110,24 +101,24 @@ public final class RunPreparation {
   }
 
   private void issueAllowances(int[] allowances, long deadlineMicros) throws InterruptedException {
-    UsageSample before = meter.sampleUsage();
+
     new AllowanceIssuer(wallets, history, connection.getPublicClient(), deadlineMicros)
         .issueAll(allowances, tickets::storeTickets);
-    UsageSample after = meter.sampleUsage();
-    for (ServerId.Kind kind : ServerId.Kind.values()) {
-      issueCpuSeconds += after.computeCpuSeconds(kind, before);
-    }
+
     if (tickets.getIssuedCount() == 0 && plan.workload().hpkeFraction() < 1) {
-      progress.reportStep(
-          "warning: the bank's policy has no sealing tickets, so every packet uses HPKE");
+      fixture
+          .getProgress()
+          .reportStep(
+              "warning: the bank's policy has no sealing tickets, so every packet uses HPKE");
     }
   }
 
   private void prepareShare(Share share, long deadlineMicros) throws InterruptedException {
-    issueTimer.runStep(
-        "issuing allowances",
-        share.allowances.length,
-        () -> issueAllowances(share.allowances, deadlineMicros));
+    issueCpuSeconds +=
+        issueTimer.runStep(
+            "issuing allowances",
+            share.allowances.length,
+            () -> issueAllowances(share.allowances, deadlineMicros));
     sealTimer.runStep(
         "signing and sealing packets",
         share.packetCount,

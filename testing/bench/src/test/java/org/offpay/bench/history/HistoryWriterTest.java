@@ -27,7 +27,7 @@ class HistoryWriterTest {
         new SimulatedRun(createWorkload("'uplink': {'hangup_fraction': 0.1}")).simulate().history;
     Path file = directory.resolve("history.jsonl");
 
-    HistoryWriter.writeFile(history, 0, 0, file);
+    HistoryWriter.writeFile(history, 0, 0, gateway -> gateway, file);
 
     List<JsonNode> lines = new ArrayList<>();
     for (String line : Files.readAllLines(file)) {

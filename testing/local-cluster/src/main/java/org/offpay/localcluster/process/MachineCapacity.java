@@ -2,6 +2,7 @@ package org.offpay.localcluster.process;
 
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.offpay.admin.ServerId;
@@ -11,6 +12,7 @@ public record MachineCapacity(int cpuCount, long memoryMib, Optional<CpuList> pi
   // The remainder is for native memory, the page cache and a load generator.
   private static final int NODE_HEAP_PERCENT = 30;
   private static final int GATEWAY_HEAP_PERCENT = 15;
+  private static final int NODE_MEMORY_PERCENT = 60;
   private static final long MIN_HEAP_MIB = 384;
   private static final long MAX_NODE_HEAP_MIB = 2560;
   private static final long MAX_GATEWAY_HEAP_MIB = 8192;
@@ -32,8 +34,19 @@ public record MachineCapacity(int cpuCount, long memoryMib, Optional<CpuList> pi
     long maxHeapMib = kind == ServerId.Kind.NODE ? MAX_NODE_HEAP_MIB : MAX_GATEWAY_HEAP_MIB;
     long heapMib = memoryMib * heapPercent / 100 / serverCount;
     int processorCount = Math.max(2, (cpuCount + serverCount - 1) / serverCount);
-    return List.of(
-        "-Xmx" + Math.min(maxHeapMib, Math.max(MIN_HEAP_MIB, heapMib)) + "m",
-        "-XX:ActiveProcessorCount=" + Math.min(cpuCount, processorCount));
+    long limitedHeapMib = Math.min(maxHeapMib, Math.max(MIN_HEAP_MIB, heapMib));
+    List<String> options =
+        new ArrayList<>(
+            List.of(
+                "-Xmx" + limitedHeapMib + "m",
+                "-XX:ActiveProcessorCount=" + Math.min(cpuCount, processorCount)));
+    if (kind == ServerId.Kind.NODE) {
+      // A node sizes its tables outside the heap from this.
+      options.add(
+          "-XX:MaxRAM="
+              + Math.max(2 * limitedHeapMib, memoryMib * NODE_MEMORY_PERCENT / 100 / serverCount)
+              + "m");
+    }
+    return options;
   }
 }
