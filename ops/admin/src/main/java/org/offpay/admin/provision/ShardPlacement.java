@@ -58,7 +58,7 @@ public final class ShardPlacement {
       ShardState newShardState,
       Set<Integer> unreachableIds) {
     ShardPlacement placement = new ShardPlacement(nodes, replicaCount, unreachableIds);
-    placement.fillReplicaSets(currentShards, shardCount);
+    placement.fillReplicaSets(currentShards, shardCount, comparingLong(placement::countLeaders));
     placement.optimize(0);
     return placement.listShards(currentShards, newShardState);
   }
@@ -70,15 +70,20 @@ public final class ShardPlacement {
   public static List<Shard> addShards(
       List<Node> nodes, List<Shard> currentShards, int shardCount, int replicaCount) {
     ShardPlacement placement = new ShardPlacement(nodes, replicaCount, Set.of());
-    placement.fillReplicaSets(currentShards, shardCount);
+    placement.fillReplicaSets(
+        currentShards,
+        shardCount,
+        Comparator.<Integer>comparingLong(placement::countLeaders)
+            .thenComparingLong(placement::countReplicas));
     placement.optimize(currentShards.size());
     return placement.listShards(currentShards, ShardState.JOINING);
   }
 
-  private void fillReplicaSets(List<Shard> currentShards, int shardCount) {
+  private void fillReplicaSets(
+      List<Shard> currentShards, int shardCount, Comparator<Integer> leaderOrder) {
     currentShards.forEach(this::keepShard);
     while (replicaSets.size() < shardCount) {
-      addShard();
+      addShard(leaderOrder);
     }
     replicaSets.forEach(this::adjustReplicaCount);
   }
@@ -101,13 +106,13 @@ public final class ShardPlacement {
   }
 
   /**
-   * Starts a shard on the copyset of the node that leads the fewest. Disjoint copysets need the
-   * fewest links, and make it least likely that two failed nodes share a shard.
+   * Starts a shard on the copyset of the first node in {@code leaderOrder}. Disjoint copysets need
+   * the fewest links, and make it least likely that two failed nodes share a shard.
    */
-  private void addShard() {
+  private void addShard(Comparator<Integer> leaderOrder) {
     List<Integer> nodeIds =
         zonesByNodeId.keySet().stream().sorted(comparingLong(this::getRankInZone)).toList();
-    int leader = nodeIds.stream().min(comparingLong(this::countLeaders)).orElseThrow();
+    int leader = nodeIds.stream().min(leaderOrder).orElseThrow();
     int leaderIndex = nodeIds.indexOf(leader);
     int firstIndex = leaderIndex - leaderIndex % replicaCount;
     replicaSets.add(

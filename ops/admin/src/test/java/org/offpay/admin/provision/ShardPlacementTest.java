@@ -36,6 +36,16 @@ class ShardPlacementTest {
   }
 
   @Test
+  void addShards_threeNodesAreEmpty_placesTheShardOnThem() {
+    List<Node> nodes = createNodes(List.of(0, 0, 0, 0, 0, 0));
+    List<Shard> before = placeShards(nodes, List.of(), 1, 3);
+
+    assertThat(ShardPlacement.addShards(nodes, before, 2, 3))
+        .extracting(Shard::replicas)
+        .containsExactly(List.of(0, 1, 2), List.of(3, 4, 5));
+  }
+
+  @Test
   void addShards_threeNodesBecameSix_evensTheReplicasWithTheNewShardsAlone() {
     List<Node> nodes = createNodes(List.of(0, 1, 2, 0, 1, 2));
     List<Shard> rebalanced =
