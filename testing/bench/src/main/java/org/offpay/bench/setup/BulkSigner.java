@@ -18,8 +18,8 @@ import org.offpay.protocol.crypto.SignatureWithHint;
  * Not thread-safe.
  *
  * <p>Each nonce is twice the previous one plus a value from a table, so the signatures reveal the
- * private keys. That suits only the benchmark's keys, which derive from their wallets' names. The
- * points R are distinct and look random, so a verifier does its usual work.
+ * private keys. That suits only the benchmark's keys, which derive from its run id. The points R
+ * are distinct and look random, so a verifier does its usual work.
  */
 final class BulkSigner {
   private static final X9ECParameters CURVE = CustomNamedCurves.getByName("secp256r1");

@@ -1,6 +1,5 @@
 package org.offpay.bench.setup;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.offpay.bench.history.HistoryClock.MICROS_PER_MILLI;
 
 import java.util.List;
@@ -26,13 +25,11 @@ import org.offpay.bench.plan.Plan;
 import org.offpay.bench.workload.Workload;
 import org.offpay.client.BankCalls;
 import org.offpay.client.WalletCalls;
-import org.offpay.crypto.NativeCryptoProvider;
 import org.offpay.protocol.PayeeAddress;
 import org.offpay.protocol.PayeeCertificate;
 import org.offpay.protocol.WalletId;
 import org.offpay.protocol.WalletKey;
 import org.offpay.protocol.crypto.SecretBytes;
-import org.offpay.protocol.crypto.Sha256;
 import org.offpay.protocol.crypto.SignatureWithHint;
 import org.offpay.protocol.crypto.SigningKey;
 import org.offpay.protocol.keys.KeyCertificate;
@@ -79,6 +76,8 @@ public final class GeneratorWallets {
   private final Plan plan;
   private final GeneratorId generator;
   private final int firstPayee;
+  private final KeySequence ownKeys;
+  private final KeySequence sharedKeys;
   private final long[] ids;
   private final long[] identityVersions;
   private final int signingKeyId;
@@ -101,6 +100,8 @@ public final class GeneratorWallets {
     identityVersions = new long[activeWalletCount];
     this.generator = generator;
     firstPayee = PaymentSampler.getFirstPayee(workload);
+    ownKeys = new KeySequence(generator.runId() + "/" + generator.index());
+    sharedKeys = new KeySequence(generator.runId());
     ids = new long[activeWalletCount];
     publicKeys = new RecordArray(activeWalletCount, WalletKey.LENGTH);
     requestSequences = new AtomicIntegerArray(activeWalletCount);
@@ -170,15 +171,10 @@ public final class GeneratorWallets {
     return new WalletKey(publicKeys.read(wallet, WalletKey.LENGTH));
   }
 
-  private SigningKey derivePrivateKey(int wallet) {
-    return NativeCryptoProvider.INSTANCE.importP256Key(derivePrivateScalar(wallet));
-  }
-
   SecretBytes derivePrivateScalar(int wallet) {
-    byte[] scalar = Sha256.computeDigest(getExternalReference(wallet).getBytes(UTF_8));
-    // Clearing the top bit keeps the scalar below the group order.
-    scalar[0] &= Byte.MAX_VALUE;
-    return new SecretBytes(scalar);
+    return plan.isSharedPayee(wallet)
+        ? sharedKeys.getPrivateKey(wallet - firstPayee)
+        : ownKeys.getPrivateKey(wallet);
   }
 
   WalletCalls createCalls(int wallet) {
@@ -209,7 +205,7 @@ public final class GeneratorWallets {
             : "-" + generator.index() + "-" + wallet);
   }
 
-  /** Builds batches on all cores, since each active wallet costs a point multiplication. */
+  /** Builds batches on all cores, since each active wallet needs a public key. */
   private void runBatches(
       int startWallet, int endWallet, BiFunction<Integer, Integer, CompletableFuture<?>> sender)
       throws InterruptedException {
@@ -232,6 +228,16 @@ public final class GeneratorWallets {
   }
 
   private CompletableFuture<Void> registerBatch(int start, int end) {
+    List<byte[]> keys =
+        ownKeys.computePublicKeys(start, Math.max(start, Math.min(end, ids.length)));
+    for (int wallet = start; wallet < start + keys.size(); wallet++) {
+      int rank = wallet - firstPayee;
+      publicKeys.write(
+          wallet,
+          plan.isSharedPayee(wallet)
+              ? sharedKeys.computePublicKeys(rank, rank + 1).get(0)
+              : keys.get(wallet - start));
+    }
     List<Registration> registrations =
         IntStream.range(start, end).mapToObj(this::createRegistration).toList();
     return connection
@@ -254,11 +260,8 @@ public final class GeneratorWallets {
   }
 
   private Registration createRegistration(int wallet) {
-    if (wallet >= ids.length) {
-      return new Registration(getExternalReference(wallet), null, null);
-    }
-    publicKeys.write(wallet, derivePrivateKey(wallet).getPublicKey());
-    return new Registration(getExternalReference(wallet), null, getPublicKey(wallet));
+    return new Registration(
+        getExternalReference(wallet), null, wallet < ids.length ? getPublicKey(wallet) : null);
   }
 
   private CompletableFuture<Reply<List<Transaction>>> depositBatch(
