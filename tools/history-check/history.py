@@ -214,13 +214,14 @@ class History:
 
 
 def parse_history(lines: Iterable[str]) -> History:
-    """Raises ValueError for a malformed line. Ignores additional fields."""
+    """Raises ValueError for a malformed line. Ignores additional fields and send lines."""
     records: dict[str, list[Any]] = {name: [] for name in RECORD_TYPES}
     for line_number, line in enumerate(lines, start=1):
         try:
             if line.strip():
                 fields = json.loads(line)
-                records[fields["type"]].append(parse_record(fields))
+                if fields["type"] != "send":
+                    records[fields["type"]].append(parse_record(fields))
         except KeyError as error:
             raise ValueError(f"line {line_number}: no such field or type: {error}") from error
         except (TypeError, ValueError) as error:

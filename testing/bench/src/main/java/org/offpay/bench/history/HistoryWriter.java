@@ -67,6 +67,8 @@ public final class HistoryWriter {
       @Nullable Integer acceptingGateway,
       @Nullable Long decidedUs) {}
 
+  record SendLine(String type, String paymentId, int gateway, long startUs) {}
+
   record ReadLine(
       String type,
       String wallet,
@@ -132,6 +134,8 @@ public final class HistoryWriter {
     for (UploadLog log : history.uploadLogs()) {
       writeLines(
           log.getSchedule().getRequestCount(), (lines, request) -> addUploads(lines, log, request));
+      List<UploadLog.Send> sends = log.listSends();
+      writeLines(sends.size(), (lines, index) -> addSends(lines, log, sends.get(index)));
     }
     List<BalanceRead> reads = new ArrayList<>(history.timedReads().listReads());
     reads.addAll(history.hangupReads());
@@ -202,6 +206,22 @@ public final class HistoryWriter {
               formatWallet(payments.getPayee(payment)),
               payments.getAmount(payment),
               payments.getKind(payment)));
+    }
+  }
+
+  private void addSends(List<Record> lines, UploadLog log, UploadLog.Send send) {
+    UploadSchedule schedule = log.getSchedule();
+    int endUpload = schedule.getEndUpload(send.request());
+    for (int upload = schedule.getFirstUpload(send.request()); upload < endUpload; upload++) {
+      int payment = schedule.getPayment(upload);
+      if (plan.isExpiringPayment(payment)) {
+        lines.add(
+            new SendLine(
+                "send",
+                formatPaymentId(payment),
+                gatewayNumbers.applyAsInt(send.gateway()),
+                send.micros() - originMicros));
+      }
     }
   }
 

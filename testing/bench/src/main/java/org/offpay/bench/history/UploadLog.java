@@ -8,7 +8,9 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 import org.offpay.bench.plan.UploadSchedule;
 
@@ -21,6 +23,9 @@ public final class UploadLog {
   public interface UploadVisitor {
     void visitUpload(int request, int upload);
   }
+
+  /** The start of the first attempt or datagram of {@code request} to {@code gateway}. */
+  public record Send(int request, int gateway, long micros) {}
 
   /** An attempt that was sent whole and not refused. */
   public record Acceptance(int gateway, long micros) {}
@@ -38,6 +43,7 @@ public final class UploadLog {
   private final boolean[] isAnswered;
   private final Map<Integer, byte[]> divergentVerdicts = new ConcurrentHashMap<>();
   private final Map<Integer, Long> pendingMicrosByUpload = new ConcurrentHashMap<>();
+  private final Queue<Send> sends = new ConcurrentLinkedQueue<>();
 
   UploadLog(UploadSchedule schedule, VerdictStore firstVerdicts) {
     this.schedule = schedule;
@@ -58,6 +64,15 @@ public final class UploadLog {
 
   public void recordStart(int request, long micros) {
     startMicros[request] = micros;
+  }
+
+  /** Needed only for a request that has a payment under an expiring allowance. */
+  public void recordSend(int request, int gateway, long micros) {
+    sends.add(new Send(request, gateway, micros));
+  }
+
+  public List<Send> listSends() {
+    return List.copyOf(sends);
   }
 
   /** Records an attempt whose packets {@code gateway} must settle even if no client returns. */

@@ -18,6 +18,7 @@ import org.offpay.client.DatagramExchange.Transmission;
 final class DatagramSync {
   /** Takes the events of an exchange. */
   interface Listener {
+    void handleSend(int gateway);
 
     void handleAnswer(DatagramExchange.Answer answer, Attempt attempt);
 
@@ -140,6 +141,7 @@ final class DatagramSync {
   }
 
   private void sendDatagram(Transmission next) {
+    listener.handleSend(next.gatewayIndex());
     sentDatagrams.add(next.datagram());
     transmissions.add(next);
     lastSendMicros = HistoryClock.getMicros();

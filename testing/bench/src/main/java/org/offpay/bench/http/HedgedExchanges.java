@@ -58,6 +58,7 @@ final class HedgedExchanges {
     Exchange exchange =
         new Exchange(
             loop.eventLoop, this::createCall, operation.isHangup(), gateway, this::handleAttempt);
+    operation.handleSend(gateway);
     running.add(exchange);
     attemptCount++;
     if (loop.profile.isHedged()

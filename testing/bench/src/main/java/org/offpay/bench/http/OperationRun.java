@@ -174,6 +174,11 @@ final class OperationRun implements HedgedExchanges.Listener {
     }
 
     @Override
+    public void handleSend(int gateway) {
+      sync.handleSend(gateway);
+    }
+
+    @Override
     public void handleSilence() {
       isRacingHttps = true;
       startFallback();

@@ -58,6 +58,13 @@ final class QueryOperation implements SyncOperation {
   }
 
   @Override
+  public void handleSend(int gateway) {
+    if (upload != null) {
+      upload.handleSend(gateway);
+    }
+  }
+
+  @Override
   public boolean handleAttempt(Attempt attempt) {
     SyncResponse response = SyncOperation.parseResponse(attempt);
     boolean isAnswered = attempt.response() != null && !attempt.isRefused();

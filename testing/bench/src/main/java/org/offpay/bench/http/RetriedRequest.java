@@ -12,6 +12,9 @@ public interface RetriedRequest {
   /** Returns the request of the next attempt. */
   ApiCall<?> createCall();
 
+  /** Notes that an attempt or a datagram is about to go to {@code gateway}. */
+  default void handleSend(int gateway) {}
+
   /** Takes the result of an attempt, and returns whether the operation is complete. */
   boolean handleAttempt(Attempt attempt);
 

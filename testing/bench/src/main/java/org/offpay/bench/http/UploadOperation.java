@@ -36,6 +36,7 @@ public final class UploadOperation implements SyncOperation {
   private final UploadSchedule schedule;
   private final int request;
   private final IntArrayList unansweredUploads;
+  private final IntArrayList recordedGateways = new IntArrayList();
 
   /** Those of the current exchange of datagrams. */
   private final List<AcceptedDatagram> acceptedDatagrams = new ArrayList<>(0);
@@ -100,6 +101,23 @@ public final class UploadOperation implements SyncOperation {
         .map(upload -> history.plan().getPacket(schedule, upload))
         .mapToObj(history.packets()::getPacket)
         .toList();
+  }
+
+  @Override
+  public void handleSend(int gateway) {
+    if (!recordedGateways.contains(gateway) && hasExpiringPayment()) {
+      recordedGateways.add(gateway);
+      log.recordSend(request, gateway, HistoryClock.getMicros());
+    }
+  }
+
+  private boolean hasExpiringPayment() {
+    for (int index = 0; index < unansweredUploads.size(); index++) {
+      if (history.plan().isExpiringPayment(schedule.getPayment(unansweredUploads.getInt(index)))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   @Override
