@@ -49,3 +49,9 @@ simulated hour, and the relay still reached a carrier. One address first had a q
 
 Fuzzing duplicated a channel's first frame. The peripheral then started a new channel, and sent a frame while the previous channel's was in flight, which Android refuses.
 The new channel now inherits that state.
+
+A relay first had one delay for each address, which a refused attempt also started. Two relays could then refuse each other in turn, without end: the fuzzed relay test found a pair that
+had not delivered after 30 clean minutes. Each direction now has its own delays.
+
+On BlueZ, the first sale waited 10 s to connect. The purchase keeps scanning, for sellers that it has not seen yet, and Linux 6.1 starts a connection only when the current scan period ends.
+The adapter now stops the scan while it connects. A whole sale with a cut link then took 4-7 s, including the start of two JVMs.

@@ -40,17 +40,26 @@ public final class LockFile implements Closeable {
     File file = new File(storeFile + ".lock").getCanonicalFile();
     String conflictMessage = "the store " + storeFile + " is open elsewhere";
     if (!OPEN_FILES.add(file)) {
-      throw new IOException(conflictMessage);
+      throw new ConflictException(conflictMessage);
     }
     LockFile lock = new LockFile(file);
     try {
       if ((waitsForOtherProcess ? lock.channel.lock() : lock.channel.tryLock()) == null) {
-        throw new IOException(conflictMessage);
+        throw new ConflictException(conflictMessage);
       }
       return lock;
     } catch (IOException | RuntimeException e) {
       lock.close();
       throw e;
+    }
+  }
+
+  /** Another user of the store holds the lock. */
+  public static final class ConflictException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    private ConflictException(String message) {
+      super(message);
     }
   }
 

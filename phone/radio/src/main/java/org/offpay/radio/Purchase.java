@@ -134,13 +134,13 @@ final class Purchase {
   /** A seller who compares codes advertises that instead of her id, and still takes scans. */
   List<UUID> getScanFilter() {
     return seller == null
-        ? List.of(context.getComparisonService())
-        : List.of(RadioContext.getSellerService(seller), context.getComparisonService());
+        ? List.of(context.comparisonService())
+        : List.of(RadioContext.getSellerService(seller), context.comparisonService());
   }
 
   void acceptAdvertisement(String address, UUID service, int signalDbm) {
     if (isActive() && getScanFilter().contains(service)) {
-      boolean isSellerId = !service.equals(context.getComparisonService());
+      boolean isSellerId = !service.equals(context.comparisonService());
       long dueAtMillis = context.getElapsedMillis() + (isSellerId ? 0 : SURVEY_MILLIS);
       candidates.addPeer(address, isSellerId, signalDbm, dueAtMillis);
       connectIfNeeded();

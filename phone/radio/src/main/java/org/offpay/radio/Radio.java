@@ -47,7 +47,16 @@ public final class Radio implements AutoCloseable {
     BankId bankId = phone.getWallet().getBankKeys().getBankId();
     port = new RadioPort(adapter, scheduler, random, IncomingHandler::new);
     context =
-        new RadioContext(phone, bankId, port, scheduler, crypto, random, () -> update(() -> {}));
+        new RadioContext(
+            phone,
+            bankId,
+            RadioContext.deriveService(bankId, RadioPort.SALE_PURPOSE),
+            RadioContext.deriveService(bankId, RadioPort.RELAY_PURPOSE),
+            port,
+            scheduler,
+            crypto,
+            random,
+            () -> update(() -> {}));
     seller = new Seller(context);
     adapter.start(new AdapterListener());
   }

@@ -12,11 +12,14 @@ import org.offpay.protocol.peer.SellerId;
 /**
  * What the roles of one radio share.
  *
+ * @param comparisonService what every seller of the bank advertises while she compares codes
  * @param changeCallback makes the radio read each role's advertisement and scan filter again
  */
 record RadioContext(
     RadioPhone phone,
     BankId bankId,
+    UUID comparisonService,
+    UUID relayService,
     RadioPort port,
     RadioScheduler scheduler,
     CryptoProvider crypto,
@@ -25,15 +28,6 @@ record RadioContext(
 
   static UUID getSellerService(SellerId seller) {
     return convertToUuid(seller.toBytes());
-  }
-
-  /** Returns what every seller of the bank advertises while she compares codes. */
-  UUID getComparisonService() {
-    return deriveService(RadioPort.SALE_PURPOSE);
-  }
-
-  UUID getRelayService() {
-    return deriveService(RadioPort.RELAY_PURPOSE);
   }
 
   long getElapsedMillis() {
@@ -46,7 +40,7 @@ record RadioContext(
     return nonce;
   }
 
-  private UUID deriveService(int purpose) {
+  static UUID deriveService(BankId bankId, int purpose) {
     return convertToUuid(
         Sha256.computeDigest(
             Domain.RADIO_SERVICE.bindMessage(bankId, new byte[] {(byte) purpose})));

@@ -1,5 +1,6 @@
 package org.offpay.radio;
 
+import org.jspecify.annotations.Nullable;
 import org.offpay.protocol.peer.PaymentReply;
 import org.offpay.relay.Contact;
 import org.offpay.wallet.Acceptance;
@@ -11,8 +12,8 @@ public interface RadioPhone {
 
   Acceptance acceptPayment(PaymentReply reply);
 
-  /** Begins a contact. The radio has at most one at a time. */
-  Contact openContact(String peerAddress, boolean isInitiator);
+  /** Begins a contact, or returns null if the relay is busy. A radio has one at a time. */
+  @Nullable Contact openContact(String peerAddress, boolean isInitiator);
 
   /** Stores what {@code contact} transferred, whether it was completed or cut. */
   void finishContact(Contact contact);

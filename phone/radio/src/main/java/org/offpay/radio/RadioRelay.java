@@ -2,9 +2,7 @@ package org.offpay.radio;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.offpay.radio.RadioAdapter.Advertisement;
@@ -17,21 +15,16 @@ import org.offpay.relay.Contact;
  */
 final class RadioRelay {
   private static final int ADVERTISING_INTERVAL_MILLIS = 1_000;
-  private static final int MAX_PEER_COUNT = 256;
   private static final byte[] END_MESSAGE = {};
-
-  /** With its first contact, one address then gets at most a quarter of an hour's budget. */
-  private static final double MAX_PEER_FRACTION = 0.2;
 
   private final RadioContext context;
   private final RelaySchedule schedule;
   private final long maxContactMillis;
-  private final RadioBudget outgoingBudget;
-  private final RadioBudget incomingBudget;
+  private final ContactBudget outgoingBudget;
+  private final ContactBudget incomingBudget;
   private final RadioTimer scanTimer;
   private final RadioTimer advertisementTimer;
   private final List<String> foundAddresses = new ArrayList<>();
-  private final Map<String, Long> dueTimesMillis = new LinkedHashMap<>();
   private @Nullable RadioChannel contactChannel;
   private boolean isScanning;
   private boolean isPaused;
@@ -40,8 +33,8 @@ final class RadioRelay {
     this.context = context;
     this.schedule = schedule;
     maxContactMillis = schedule.maxContactDuration().toMillis();
-    outgoingBudget = createBudget(context, schedule);
-    incomingBudget = createBudget(context, schedule);
+    outgoingBudget = new ContactBudget(context.scheduler(), schedule);
+    incomingBudget = new ContactBudget(context.scheduler(), schedule);
     scanTimer = new RadioTimer(context.scheduler());
     advertisementTimer = new RadioTimer(context.scheduler());
     scanTimer.start(0, this::startScan);
@@ -63,20 +56,20 @@ final class RadioRelay {
 
   /** Nobody can connect without an advertisement, which is what enforces the incoming budget. */
   @Nullable Advertisement getAdvertisement() {
-    if (incomingBudget.hasTokens(maxContactMillis)) {
-      return new Advertisement(context.getRelayService(), ADVERTISING_INTERVAL_MILLIS);
+    if (incomingBudget.hasTimeForContact()) {
+      return new Advertisement(context.relayService(), ADVERTISING_INTERVAL_MILLIS);
     }
     advertisementTimer.start(ADVERTISING_INTERVAL_MILLIS, context.changeCallback());
     return null;
   }
 
   List<UUID> getScanFilter() {
-    return isScanning ? List.of(context.getRelayService()) : List.of();
+    return isScanning ? List.of(context.relayService()) : List.of();
   }
 
   void acceptAdvertisement(String address, UUID service) {
     if (getScanFilter().contains(service)
-        && foundAddresses.size() < MAX_PEER_COUNT
+        && foundAddresses.size() < ContactBudget.MAX_PEER_COUNT
         && !foundAddresses.contains(address)) {
       foundAddresses.add(address);
     }
@@ -84,9 +77,14 @@ final class RadioRelay {
 
   /** Returns the handler of a channel that a peer has opened for a contact. */
   RadioChannel.Handler acceptChannel(RadioChannel channel) {
-    if (mayStartContact(incomingBudget) && isPeerDue(channel.getPeerAddress())) {
+    String address = channel.getPeerAddress();
+    Contact contact =
+        mayStartContact(incomingBudget) && incomingBudget.isPeerDue(address)
+            ? context.phone().openContact(address, false)
+            : null;
+    if (contact != null) {
       contactChannel = channel;
-      return new Session(false);
+      return new Session(contact, false);
     }
     channel.queueMessage(END_MESSAGE);
     return (sameChannel, ignoredMessage) -> {};
@@ -94,13 +92,13 @@ final class RadioRelay {
 
   /** Charges an incoming channel that was no sale, whether or not it became a contact. */
   void chargeIncomingChannel(RadioChannel channel) {
-    incomingBudget.addTokens(-getAgeMillis(channel));
+    incomingBudget.chargeTime(getAgeMillis(channel));
     context.changeCallback().run();
   }
 
   private void startScan() {
     foundAddresses.clear();
-    isScanning = outgoingBudget.hasTokens(maxContactMillis);
+    isScanning = outgoingBudget.hasTimeForContact();
     scanTimer.start(schedule.scanDuration().toMillis(), this::finishScan);
     context.changeCallback().run();
   }
@@ -116,53 +114,34 @@ final class RadioRelay {
   }
 
   private void contactNextPeer() {
-    foundAddresses.removeIf(address -> !isPeerDue(address));
+    foundAddresses.removeIf(address -> !outgoingBudget.isPeerDue(address));
     if (!isScanning && !foundAddresses.isEmpty() && mayStartContact(outgoingBudget)) {
       String address = foundAddresses.remove(context.random().nextInt(foundAddresses.size()));
-      Session session = new Session(true);
-      contactChannel = context.port().openChannel(address, RadioPort.RELAY_PURPOSE, session);
-      session.extendTimeout(contactChannel);
+      Contact contact = context.phone().openContact(address, true);
+      if (contact != null) {
+        Session session = new Session(contact, true);
+        contactChannel = context.port().openChannel(address, RadioPort.RELAY_PURPOSE, session);
+        session.extendTimeout(contactChannel);
+      }
     }
   }
 
-  private boolean mayStartContact(RadioBudget budget) {
-    return !isPaused && contactChannel == null && budget.hasTokens(maxContactMillis);
-  }
-
-  private boolean isPeerDue(String address) {
-    return dueTimesMillis.getOrDefault(address, Long.MIN_VALUE) <= context.getElapsedMillis();
-  }
-
-  private void delayPeer(RadioChannel channel, boolean isComplete) {
-    long fairDelayMillis =
-        (long) (getAgeMillis(channel) / (schedule.linkTimeShare() * MAX_PEER_FRACTION));
-    long delayMillis =
-        Math.max(fairDelayMillis, isComplete ? schedule.peerInterval().toMillis() : 0);
-    dueTimesMillis.remove(channel.getPeerAddress());
-    dueTimesMillis.put(channel.getPeerAddress(), channel.getOpenedAtMillis() + delayMillis);
-    if (dueTimesMillis.size() > MAX_PEER_COUNT) {
-      dueTimesMillis.remove(dueTimesMillis.keySet().iterator().next());
-    }
+  private boolean mayStartContact(ContactBudget budget) {
+    return !isPaused && contactChannel == null && budget.hasTimeForContact();
   }
 
   private long getAgeMillis(RadioChannel channel) {
     return context.getElapsedMillis() - channel.getOpenedAtMillis();
   }
 
-  private static RadioBudget createBudget(RadioContext context, RelaySchedule schedule) {
-    return new RadioBudget(
-        context.scheduler(),
-        2.0 * schedule.maxContactDuration().toMillis(),
-        schedule.linkTimeShare());
-  }
-
-  /** The session of {@code contactChannel}. It opens its contact only once the link is up. */
+  /** The session of {@code contactChannel}. */
   private final class Session implements RadioChannel.Handler {
     private final boolean isInitiator;
-    private @Nullable Contact contact;
+    private final Contact contact;
     private boolean hasSentEnd;
 
-    Session(boolean isInitiator) {
+    Session(Contact contact, boolean isInitiator) {
+      this.contact = contact;
       this.isInitiator = isInitiator;
     }
 
@@ -173,7 +152,7 @@ final class RadioRelay {
         return;
       }
       extendTimeout(channel);
-      getContact(channel).acceptEncodedMessage(message);
+      contact.acceptEncodedMessage(message);
     }
 
     @Override
@@ -181,9 +160,8 @@ final class RadioRelay {
       if (contactChannel == null || hasSentEnd) {
         return null;
       }
-      Contact current = getContact(contactChannel);
-      byte[] message = current.pollMessage();
-      if (message == null && !isInitiator && current.isFinished()) {
+      byte[] message = contact.pollMessage();
+      if (message == null && !isInitiator && contact.isFinished()) {
         hasSentEnd = true;
         return END_MESSAGE;
       }
@@ -197,25 +175,22 @@ final class RadioRelay {
     public void onClosed(RadioChannel channel) {
       contactChannel = null;
       if (isInitiator) {
-        outgoingBudget.addTokens(-getAgeMillis(channel));
+        outgoingBudget.chargeTime(getAgeMillis(channel));
       }
-      delayPeer(channel, contact != null && contact.isFinished());
+      String address = channel.getPeerAddress();
+      (isInitiator ? outgoingBudget : incomingBudget).chargePeer(address, getAgeMillis(channel));
+      if (contact.isFinished()) {
+        long dueMillis = channel.getOpenedAtMillis() + schedule.peerInterval().toMillis();
+        outgoingBudget.delayPeer(address, dueMillis);
+        incomingBudget.delayPeer(address, dueMillis);
+      }
       context.scheduler().scheduleTask(0, RadioRelay.this::contactNextPeer);
-      if (contact != null) {
-        context.phone().finishContact(contact);
-      }
+      context.phone().finishContact(contact);
     }
 
     void extendTimeout(RadioChannel channel) {
       channel.setTimeout(
           Math.min(RadioPort.STEP_TIMEOUT_MILLIS, maxContactMillis - getAgeMillis(channel)));
-    }
-
-    private Contact getContact(RadioChannel channel) {
-      if (contact == null) {
-        contact = context.phone().openContact(channel.getPeerAddress(), isInitiator);
-      }
-      return contact;
     }
   }
 }

@@ -85,7 +85,7 @@ final class Seller {
     }
     return new Advertisement(
         stall.isOpen() && stall.terms().comparesCodes()
-            ? context.getComparisonService()
+            ? context.comparisonService()
             : RadioContext.getSellerService(stall.id()),
         ADVERTISING_INTERVAL_MILLIS);
   }

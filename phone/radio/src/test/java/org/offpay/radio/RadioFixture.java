@@ -105,6 +105,7 @@ final class RadioFixture {
     final List<SaleResult> saleResults = new ArrayList<>();
     final Set<String> shownCodes = new HashSet<>();
     Radio radio;
+    boolean isRelayBusy;
 
     private Handset(String name) {
       Device device =
@@ -214,6 +215,9 @@ final class RadioFixture {
 
     @Override
     public Contact openContact(String peerAddress, boolean isInitiator) {
+      if (isRelayBusy) {
+        return null;
+      }
       return isInitiator
           ? relay.initiateContact(peerAddress, air.mtu)
           : relay.acceptContact(peerAddress, air.mtu);

@@ -153,6 +153,19 @@ class RadioRelayTest {
   }
 
   @Test
+  void relaying_relayIsBusy_refusesContactsUntilItIsFree() {
+    startRelay(fixture, 1);
+    Handset carrier = startRelay(fixture, 0);
+    carrier.isRelayBusy = true;
+    air.advanceTime(120_000);
+    assertThat(carrier.relay.getPacketCount()).isZero();
+
+    carrier.isRelayBusy = false;
+
+    air.runUntil(() -> carrier.relay.getPacketCount() == 1, 60_000);
+  }
+
+  @Test
   void stopRelaying_endsAllRadioActivity() {
     Handset first = startRelay(fixture, 1);
     Handset second = startRelay(fixture, 0);

@@ -33,6 +33,15 @@ class PersistenceTest {
   }
 
   @Test
+  void tryOpen_storeIsOpen_returnsNothingUntilItIsClosed() throws IOException {
+    try (FileRelayStore first = FileRelayStore.tryOpen(file).orElseThrow()) {
+      assertThat(FileRelayStore.tryOpen(file)).isEmpty();
+    }
+
+    FileRelayStore.tryOpen(file).orElseThrow().close();
+  }
+
+  @Test
   void reopen_afterChanges_restoresPacketsVerdictsAndQuotas() throws IOException {
     List<byte[]> carried = fixture.createPackets(1000);
     List<byte[]> own = fixture.createPackets(2);

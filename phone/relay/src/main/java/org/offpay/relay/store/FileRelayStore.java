@@ -13,6 +13,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 import org.offpay.client.LockFile;
@@ -33,8 +34,21 @@ public final class FileRelayStore implements RelayStore, Closeable {
 
   /** Opens {@code file}, and blocks while another process has it open. */
   public FileRelayStore(Path file) throws IOException {
+    this(file, /* waitsForOtherProcess= */ true);
+  }
+
+  private FileRelayStore(Path file, boolean waitsForOtherProcess) throws IOException {
     this.file = file.toAbsolutePath();
-    lock = LockFile.lockStore(file, /* waitsForOtherProcess= */ true);
+    lock = LockFile.lockStore(file, waitsForOtherProcess);
+  }
+
+  /** Opens {@code file}, unless it is open elsewhere. */
+  public static Optional<FileRelayStore> tryOpen(Path file) throws IOException {
+    try {
+      return Optional.of(new FileRelayStore(file, /* waitsForOtherProcess= */ false));
+    } catch (LockFile.ConflictException e) {
+      return Optional.empty();
+    }
   }
 
   /** Reads {@code file} without its lock. Changes to the returned store are not saved. */
