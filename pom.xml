@@ -17,6 +17,7 @@
     <module>phone/relay</module>
     <module>phone/radio</module>
     <module>phone/sdk</module>
+    <module>phone/bluez</module>
     <module>server/io</module>
     <module>server/ledger-api</module>
     <module>server/ledger</module>

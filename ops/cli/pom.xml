@@ -24,6 +24,11 @@
     </dependency>
     <dependency>
       <groupId>org.offpay</groupId>
+      <artifactId>offpay-bluez</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.offpay</groupId>
       <artifactId>offpay-console</artifactId>
       <version>${project.version}</version>
     </dependency>

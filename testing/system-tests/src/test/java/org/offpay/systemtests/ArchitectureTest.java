@@ -61,6 +61,7 @@ class ArchitectureTest {
           entry("wallet", "protocol api client"),
           entry("relay", "protocol api client"),
           entry("radio", "protocol wallet relay"),
+          entry("bluez", "radio"),
           entry("sdk", "protocol api client wallet relay radio"),
           entry(
               "admin",

@@ -27,6 +27,13 @@ public final class OutputOption {
     output.flush();
   }
 
+  /** As {@link #printResult}, for a command with many results: JSON takes one line for each. */
+  public void printEvent(Object value, String text) {
+    PrintWriter output = command.commandLine().getOut();
+    output.println((json ? formatJsonLines(List.of(value)) : text).stripTrailing());
+    output.flush();
+  }
+
   /** Returns one line of JSON for each of {@code values}. */
   public static String formatJsonLines(List<?> values) {
     return values.stream()

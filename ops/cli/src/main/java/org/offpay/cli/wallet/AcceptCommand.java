@@ -85,7 +85,7 @@ final class AcceptCommand extends WalletSubcommand {
         qr.renderMessage(message));
   }
 
-  private static String describeSale(
+  static String describeSale(
       Currency currency, Acceptance acceptance, SaleResult saleResult, long saleAmount) {
     String payment =
         currency.formatAmount(acceptance.payment().amount())

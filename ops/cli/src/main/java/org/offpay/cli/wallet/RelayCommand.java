@@ -20,6 +20,7 @@ import org.offpay.relay.link.Fragmenter;
 import org.offpay.relay.link.SocketLink;
 import org.offpay.relay.wire.ContactMessage;
 import org.offpay.sdk.OffpayPhone;
+import org.offpay.wallet.Wallet;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -28,6 +29,7 @@ import picocli.CommandLine.Parameters;
     name = "relay",
     description = "Pass sealed payments and verdicts between phones, without the bank.",
     subcommands = {
+      RelayNearbyCommand.class,
       RelayCommand.Listen.class,
       RelayCommand.Connect.class,
       RelayCommand.Export.class,
@@ -42,23 +44,29 @@ final class RelayCommand {
 
   /** A command that receives packets and verdicts, and reports what changed. */
   abstract static class Transfer extends WalletSubcommand {
-    record Result(ContactSummary transferred, List<PaymentOutput> decidedPayments) {}
+    record Result(ContactSummary transferred, List<PaymentOutput> decidedPayments) {
+      static Result of(OffpayPhone.TransferResult result) {
+        return new Result(result.transferred(), PaymentOutput.ofAll(result.decidedPayments()));
+      }
+    }
+
+    static String describeTransfer(Wallet wallet, OffpayPhone.TransferResult result) {
+      ContactSummary summary = result.transferred();
+      return "Packets: %d received, %d sent. Verdicts: %d received, %d sent.%n%s"
+          .formatted(
+              summary.receivedPacketCount(),
+              summary.sentPacketCount(),
+              summary.receivedVerdictCount(),
+              summary.sentVerdictCount(),
+              new WalletText(wallet.getCurrency()).describePayments(result.decidedPayments()));
+    }
 
     final void runTransfer(
         WalletDirectory directory, WalletDirectory.RelayWork<OffpayPhone.TransferResult> transfer)
         throws IOException {
       OffpayPhone.TransferResult result = directory.runWithRelay(transfer);
       ContactSummary summary = result.transferred();
-      output.printResult(
-          new Result(summary, PaymentOutput.ofAll(result.decidedPayments())),
-          "Packets: %d received, %d sent. Verdicts: %d received, %d sent.%n%s"
-              .formatted(
-                  summary.receivedPacketCount(),
-                  summary.sentPacketCount(),
-                  summary.receivedVerdictCount(),
-                  summary.sentVerdictCount(),
-                  new WalletText(directory.openWallet().getCurrency())
-                      .describePayments(result.decidedPayments())));
+      output.printResult(Result.of(result), describeTransfer(directory.openWallet(), result));
       reportShortfall(summary.withheldPacketCount(), "the peer's");
       reportShortfall(summary.refusedPacketCount(), "this wallet's");
     }

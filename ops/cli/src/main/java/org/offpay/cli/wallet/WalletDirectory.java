@@ -150,6 +150,11 @@ final class WalletDirectory implements Closeable {
     }
   }
 
+  /** Returns the relay's store, unless another process has it open. */
+  Optional<FileRelayStore> tryLockRelayStore() throws IOException {
+    return FileRelayStore.tryOpen(resolveRelayFile(RELAY_FILE));
+  }
+
   /** Returns a phone that waits for no other process, and whose relay's changes are not saved. */
   OffpayPhone openWithRelaySnapshot() throws IOException {
     return createPhone(FileRelayStore.openSnapshot(resolveRelayFile(RELAY_FILE)));
@@ -184,10 +189,15 @@ final class WalletDirectory implements Closeable {
 
   private OffpayPhone createPhone(RelayStore relayStore) throws IOException {
     // At a terminal each contact is deliberate, so the peer gets everything and may fill the store.
-    RelayOptions options =
+    return createPhone(
+        relayStore,
         RelayOptions.createDefault()
             .withRouting(Routing.EPIDEMIC)
-            .withLimits(RelayLimits.DEFAULT.withoutPeerQuota());
+            .withLimits(RelayLimits.DEFAULT.withoutPeerQuota()));
+  }
+
+  /** Depot mode overrides {@code options}. */
+  OffpayPhone createPhone(RelayStore relayStore, RelayOptions options) throws IOException {
     boolean isDepot = Files.exists(resolveRelayFile(DEPOT_MARKER_FILE));
     return new OffpayPhone(
         openWallet(), relayStore, isDepot ? options.asDepot() : options, getClient());
