@@ -63,7 +63,7 @@ reboot, the confirmed time now lags until `offpay expiry advance` even if a gate
 - The reports had also kept an idle gateway's routes current, and fed `unreachable_shards`. A trivial query at the same interval does that now.
 
 A wrong guess: that a spool file's age could stand in for its packets' time of receipt without effect. The copy of a hang-up to a node then began up to 150 ms later,
-and the simulation of a gateway that dies after 1 s lost 1,904 of 6,000 payments. The copier's delay went from 500 to 350 ms.
+and the simulation of a gateway that dies after 1 s left 1,904 of 6,000 payments undecided. The copier's delay went from 500 to 350 ms.
 
 ## Lines
 

@@ -10,7 +10,6 @@ import threading
 import time
 from collections import Counter
 from contextlib import closing
-from datetime import datetime, timezone
 from functools import partial
 
 from client import Client
@@ -81,7 +80,6 @@ class TopologyChanger:
 def cut_all_power(cluster: Cluster, injector: HostFaultInjector) -> None:
     """Only this fault exposes a missing fsync: after any other, some replica has every entry."""
     injector.cut_all_power()
-    cluster.run_command("confirm-time", datetime.now(timezone.utc).isoformat(timespec="seconds"))
     cluster.wait_until_healthy()
 
 

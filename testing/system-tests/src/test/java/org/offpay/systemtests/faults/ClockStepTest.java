@@ -111,7 +111,8 @@ class ClockStepTest {
 
   @Test
   void expiry_machinesBootWithLaterClocks_waitsForConfirmation() throws IOException {
-    clocks.rebootServers(STEP);
+    SamplePayment shutdownPayment = payer.createPayment(paymentCount++, payee, 1);
+clocks.rebootServers(STEP);
     waitUntilExpiryAdvances();
 
     assertThat(readState().timeMillis())
@@ -127,6 +128,13 @@ class ClockStepTest {
     assertThat(test.tryCommand("expiry", "advance", Instant.now().toString()).requireFailure())
         .contains("does not match the given time");
     assertTimeIsTrue();
+    // A shutdown outlasts the allowance and its margin, but the operator has stopped expiry.
+    test.runCommand("expiry", "stop");
+    test.runCommand("expiry", "advance", Instant.now().plus(STEP).toString());
+    test.runCommand("expiry", "resume");
+    assertThat(test.settlePayment(shutdownPayment).decidedAtMillis())
+        .isCloseTo(System.currentTimeMillis() + STEP.toMillis(), TOLERANCE_MILLIS);
+
     test.runCommand("expiry", "advance", Instant.now().plus(STEP).toString());
     waitUntilAsserted(
         () ->
