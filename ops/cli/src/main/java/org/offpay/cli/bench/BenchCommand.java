@@ -135,21 +135,22 @@ public final class BenchCommand implements Callable<Integer> {
   private Report saveResult(RunResult result, Workload workload, GeneratorId generator)
       throws IOException {
     Report report = result.report().withWorkload(workload);
-    if (partition != null) {
-      result.createPartialResult(generator, report).writeBeside(resultFiles.getReportFile());
-      report = report.withDetail("generator", generator);
-      progress.reportStep(
-          "the busiest payees and the snapshots remain unchecked until 'offpay bench merge'");
+    if (resultFiles.getHistoryFile().isPresent()) {
+      progress.reportStep("writing the history");
+      result.writeHistory(resultFiles.getHistoryFile().get());
+      report =
+          report
+              .withDetail("timed_start_us", HistoryWriter.LOAD_START_MICROS)
+              .withDetail("expiry_margin_us", result.model().getExpiryMarginMicros())
+              .withDetail(Report.UPLOAD_DEADLINES, result.listUploadDeadlines());
     }
-    if (resultFiles.getHistoryFile().isEmpty()) {
+    if (partition == null) {
       return report;
     }
-    progress.reportStep("writing the history");
-    result.writeHistory(resultFiles.getHistoryFile().get());
-    return report
-        .withDetail("timed_start_us", HistoryWriter.LOAD_START_MICROS)
-        .withDetail("expiry_margin_us", result.model().getExpiryMarginMicros())
-        .withDetail("upload_deadlines_us", result.listUploadDeadlines());
+    result.createPartialResult(generator, report).writeBeside(resultFiles.getReportFile());
+    progress.reportStep(
+        "the busiest payees and the snapshots remain unchecked until 'offpay bench merge'");
+    return report.withDetail("generator", generator);
   }
 
   private Report runOnCluster(Workload workload, ClusterRun run)

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -94,7 +95,7 @@ public final class ResultMerger {
         externalFaults.isEmpty()
             ? report.faults()
             : ExternalFaults.shiftToHistoryFile(externalFaults, first.findings().loadStartMicros());
-    Map<String, Object> details = new TreeMap<>();
+    Map<String, Object> details = mergeDetails();
     details.put(
         Report.CHECK_SECONDS,
         parts.stream().mapToDouble(part -> part.report().getCheckSeconds()).max().orElseThrow());
@@ -113,6 +114,31 @@ public final class ResultMerger {
         report.resources().withGeneratorCpuSeconds(generatorCpuSeconds),
         statistics.computeFigures(),
         details);
+  }
+
+  /**
+   * Sums the counts and joins the deadlines. The other details are those of the first generator.
+   */
+  private Map<String, Object> mergeDetails() {
+    Map<String, Object> details = new TreeMap<>(first.report().details());
+    Map<Object, Object> deadlines = new HashMap<>();
+    for (PartialResult part : parts) {
+      part.report()
+          .details()
+          .forEach(
+              (name, value) -> {
+                if (name.equals(Report.UPLOAD_DEADLINES)) {
+                  deadlines.putAll((Map<?, ?>) value);
+                  details.put(name, deadlines);
+                } else if (name.endsWith("_count") && !part.generator().isFirst()) {
+                  details.merge(
+                      name,
+                      value,
+                      (sum, count) -> ((Number) sum).longValue() + ((Number) count).longValue());
+                }
+              });
+    }
+    return details;
   }
 
   private ViolationCollector checkDelays(List<FaultFigures> externalFaults) {

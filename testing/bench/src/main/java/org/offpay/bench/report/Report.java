@@ -36,6 +36,9 @@ public record Report(
   /** The detail with the time from the end of the load to the end of the checks. */
   public static final String CHECK_SECONDS = "check_s";
 
+  /** The detail with the upload deadline of each expiring allowance. */
+  public static final String UPLOAD_DEADLINES = "upload_deadlines_us";
+
   private static final int FORMAT_VERSION = 1;
 
   /** The payments that a shard settled and the credit rows that it applied in the timed run. */

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -67,6 +68,9 @@ class ResultMergerTest {
         ResultMerger.readParts(List.of(writePart(0), writePart(1))).mergeReports(List.of());
 
     assertThat(merged.traffic().uploadCount()).isEqualTo(200);
+    assertThat(merged.details())
+        .containsEntry("setup_ticket_count", 128L)
+        .containsEntry(Report.UPLOAD_DEADLINES, Map.of("allowance-0", 0, "allowance-1", 1));
     assertThat(merged.traffic().uploadLatencyMs().p50()).isCloseTo(10, within(0.1));
     assertThat(merged.traffic().uploadLatencyMs().p99()).isCloseTo(20, within(0.1));
   }
@@ -189,7 +193,9 @@ class ResultMergerTest {
     new PartialResult(
             new GeneratorId("run", index, 2),
             5_000,
-            TestReports.createReport(createWorkload(""), List.of(), statistics),
+            TestReports.createReport(createWorkload(""), List.of(), statistics)
+                .withDetail("setup_ticket_count", 64L)
+                .withDetail(Report.UPLOAD_DEADLINES, Map.of("allowance-" + index, index)),
             statistics,
             500,
             List.of(new SnapshotRead(0, 0, snapshotTotal, 0)),
