@@ -24,6 +24,11 @@
     </dependency>
     <dependency>
       <groupId>org.offpay</groupId>
+      <artifactId>offpay-crypto</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.offpay</groupId>
       <artifactId>offpay-local-cluster</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

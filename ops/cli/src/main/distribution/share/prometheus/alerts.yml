@@ -179,7 +179,7 @@ groups:
           summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
 
       - alert: OffpayBatchVerificationFailed
-        expr: offpay_gateway_batch_verifier_state{state="failed"} == 1
+        expr: offpay_node_batch_verifier_state{state="failed"} == 1 or offpay_gateway_batch_verifier_state{state="failed"} == 1
         labels: { severity: critical }
         annotations:
           summary: "Batch verification failed a check on {{ $labels.instance }} and is off."

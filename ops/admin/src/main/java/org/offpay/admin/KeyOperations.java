@@ -4,7 +4,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
@@ -20,8 +23,10 @@ import org.offpay.crypto.keyring.KeyRingEditor;
 import org.offpay.crypto.keyring.KeyState;
 import org.offpay.crypto.keyring.OfflineKeys;
 import org.offpay.crypto.keyring.OfflineRing;
+import org.offpay.crypto.keyring.Recipient;
 import org.offpay.ledger.api.query.ReadShard;
 import org.offpay.ledgerclient.document.DocumentWatcher;
+import org.offpay.protocol.keys.Curve25519Key;
 import org.offpay.transport.Futures;
 
 /** Changes the key ring of a running cluster. Each change needs the offline directory. */
@@ -57,8 +62,7 @@ public final class KeyOperations {
   public KeyRing rotateKeys(Set<KeyKind> kinds) {
     admin.getDirectory().requireOfflineDirectory();
     Topology topology = admin.fetchTopology();
-    if (topology.gateways().stream()
-        .anyMatch(gateway -> isLockedOut(topology, ServerId.ofGateway(gateway.id())))) {
+    if (ServerId.listServers(topology).stream().anyMatch(server -> isLockedOut(topology, server))) {
       updateRing(KeyRingEditor::retirePublishedKeys);
     }
     KeyRing published = distributeChange(editor -> kinds.forEach(editor::publishKey));
@@ -76,7 +80,7 @@ public final class KeyOperations {
     for (KeyEntry key : newKeys) {
       if (rotated.getActiveKey(key.kind()).id() < key.id()) {
         throw new IllegalStateException(
-            "%s key %d was withdrawn before its activation, by a revocation or a gateway's removal: repeat this command"
+            "%s key %d was withdrawn before its activation, by a revocation or a server's removal: repeat this command"
                 .formatted(key.kind(), key.id()));
       }
     }
@@ -88,6 +92,31 @@ public final class KeyOperations {
     KeyRing ring = distributeChange(editor -> editor.revokeKey(kind, id));
     RevocationPropagation.waitForNodes(admin.getLedger(), watcher);
     return ring;
+  }
+
+  /**
+   * Gives the keys to each node that a release before 0.8.0 created, and returns the wrapping key
+   * files that those nodes need. Repeating it completes an interrupted change.
+   */
+  public List<Path> shareWithNodes() throws IOException {
+    admin.getDirectory().requireOfflineDirectory();
+    Topology topology = admin.fetchTopology();
+    List<String> recipientNames = fetchRing().recipients().stream().map(Recipient::name).toList();
+    Map<String, Curve25519Key> wrappingKeysByName = new LinkedHashMap<>();
+    List<Path> files = new ArrayList<>();
+    for (ServerId server : ServerId.listServers(topology)) {
+      if (server.isNode()
+          && !recipientNames.contains(server.toString())
+          && !isLockedOut(topology, server)) {
+        Path directory = admin.getDirectory().getServerDirectory(server);
+        wrappingKeysByName.put(server.toString(), KeyFiles.createWrappingKey(directory));
+        files.add(KeyFiles.getWrappingKeyFile(directory));
+      }
+    }
+    if (!files.isEmpty()) {
+      updateRing(editor -> wrappingKeysByName.forEach(editor::addRecipient));
+    }
+    return files;
   }
 
   /** Commits an idempotent change. */
@@ -120,7 +149,7 @@ public final class KeyOperations {
     return ring;
   }
 
-  /** Such a gateway gets no ring, and a thief may control what it reports. */
+  /** Such a server gets no ring, and a thief may control what it reports. */
   private boolean isLockedOut(Topology topology, ServerId server) {
     List<String> serialNumbers =
         new CertificateAuthority(admin.getDirectory().getPath())

@@ -37,7 +37,9 @@ public final class TopologyEditor {
     authority = new CertificateAuthority(directory.getPath());
   }
 
-  /** Writes the directory of a new node and admits it, as yet without replicas. */
+  /**
+   * Writes the directory of a new node, admits it without replicas, and gives it the online keys.
+   */
   public ServerId addNode(String spec) throws IOException {
     Topology current = admin.fetchTopology();
     for (Node existing : current.nodes()) {
@@ -50,6 +52,7 @@ public final class TopologyEditor {
     UnaryOperator<Topology> change = topology -> topology.withNodes(append(topology.nodes(), node));
     writeServer(server, change);
     revokeEarlierNonMembers(server);
+    addKeyRecipient(server);
     admin.updateTopology(change);
     return server;
   }
@@ -83,12 +86,7 @@ public final class TopologyEditor {
         topology -> topology.withGateways(append(topology.gateways(), gateway));
     writeServer(server, change);
     revokeEarlierNonMembers(server);
-    Path serverDirectory = directory.getServerDirectory(server);
-    Curve25519Key wrappingKey = KeyFiles.createWrappingKey(serverDirectory);
-    KeyFiles.writeInitialRing(
-        serverDirectory,
-        new KeyOperations(admin)
-            .updateRing(editor -> editor.addGateway(server.toString(), wrappingKey)));
+    addKeyRecipient(server);
     admin.updateTopology(change);
     return server;
   }
@@ -187,8 +185,11 @@ public final class TopologyEditor {
       if (!discardsSpool) {
         requireEmptySpool(gateway);
       }
-      new KeyOperations(admin).updateRing(editor -> editor.removeGateway(server.toString()));
+
       change = topology -> topology.withGateways(remove(topology.gateways(), gateway));
+    }
+    if (isKeyRecipient(server)) {
+      new KeyOperations(admin).updateRing(editor -> editor.removeRecipient(server.toString()));
     }
     admin.updateTopology(
         topology ->
@@ -197,6 +198,15 @@ public final class TopologyEditor {
                 .revokeCertificates(serialNumbers)
                 .revokeHolder(server.toString()));
     RevocationPropagation.waitForNodes(admin.getLedger(), admin.getLedger().getTopologyWatcher());
+  }
+
+  private void addKeyRecipient(ServerId server) throws IOException {
+    Path serverDirectory = directory.getServerDirectory(server);
+    Curve25519Key wrappingKey = KeyFiles.createWrappingKey(serverDirectory);
+    KeyFiles.writeInitialRing(
+        serverDirectory,
+        new KeyOperations(admin)
+            .updateRing(editor -> editor.addRecipient(server.toString(), wrappingKey)));
   }
 
   /** An interrupted addition leaves a server with credentials outside the topology. */
@@ -227,7 +237,7 @@ public final class TopologyEditor {
     KeyOperations keys = new KeyOperations(admin);
     if (keys.fetchRing().recipients().stream()
         .anyMatch(recipient -> names.contains(recipient.name()))) {
-      keys.updateRing(editor -> names.forEach(editor::removeGateway));
+      keys.updateRing(editor -> names.forEach(editor::removeRecipient));
     }
   }
 
@@ -329,10 +339,9 @@ public final class TopologyEditor {
 
   /** The ring is the cluster's only record of an interrupted addition. */
   private boolean isKeyRecipient(ServerId server) {
-    return !server.isNode()
-        && new KeyOperations(admin)
-            .fetchRing().recipients().stream()
-                .anyMatch(recipient -> recipient.name().equals(server.toString()));
+    return new KeyOperations(admin)
+        .fetchRing().recipients().stream()
+            .anyMatch(recipient -> recipient.name().equals(server.toString()));
   }
 
   private static <T> List<T> append(List<T> items, T added) {

@@ -133,7 +133,7 @@ public final class RaftHost implements AutoCloseable {
             stateMachine,
             scrubRateLimiter,
             getRepairCounters(options.groupId()),
-            () -> readiness.isDone());
+            () -> readiness.isDone() && stateMachine.acceptsLeadership());
     replicas.put(options.groupId(), replica);
     replica.start();
     return replica;

@@ -84,6 +84,14 @@ public interface ReplicatedStateMachine<P extends Proposal> extends SnapshotForm
     return false;
   }
 
+  /**
+   * Returns false to decline transfers of leadership. The replica can still win an election. Called
+   * on another thread, which it must not block.
+   */
+  default boolean acceptsLeadership() {
+    return true;
+  }
+
   /** The replica has stopped after a disk or state machine error. Called once, on any thread. */
   default void onFailure(Throwable cause) {}
 }

@@ -20,8 +20,10 @@ import org.offpay.cluster.monitoring.MonitoringServer;
 import org.offpay.cluster.tls.Identity;
 import org.offpay.cluster.tls.Role;
 import org.offpay.cluster.tls.TlsCredentials;
+import org.offpay.crypto.CryptoWorkers;
 import org.offpay.crypto.NativeCryptoProvider;
 import org.offpay.crypto.batch.BatchVerifier;
+import org.offpay.crypto.batch.SignatureMetrics;
 import org.offpay.crypto.keyring.KeyFiles;
 import org.offpay.crypto.keyring.KeyRingDocument;
 import org.offpay.crypto.keyring.KeyRingOpener;
@@ -30,9 +32,7 @@ import org.offpay.gateway.budget.ByteBudget;
 import org.offpay.gateway.http.Listeners;
 import org.offpay.gateway.http.Route;
 import org.offpay.gateway.http.UploadHandler;
-import org.offpay.gateway.packets.BatchPacketCrypto;
 import org.offpay.gateway.packets.Cluster;
-import org.offpay.gateway.packets.CryptoWorkers;
 import org.offpay.gateway.packets.LedgerCluster;
 import org.offpay.gateway.packets.PacketCrypto;
 import org.offpay.gateway.packets.PacketPipeline;
@@ -66,7 +66,7 @@ public final class GatewayServer implements AutoCloseable {
   /** For all partitions: 100,000 packets a processor, which it replays in at most 14 s. */
   private static final long SPOOL_CAPACITY_BYTES = Math.min(PROCESSOR_COUNT, 8) * (32L << 20);
 
-  /** What a processor can verify in 16 s. */
+  /** Spares the shards the copies that reach one gateway within seconds. */
   private static final int CACHE_CAPACITY = Math.min(PROCESSOR_COUNT, 8) << 17;
 
   /** Set and explained in {@code gateway.options}. */
@@ -132,10 +132,10 @@ public final class GatewayServer implements AutoCloseable {
     Spool spool =
         addResource(Spool.open(dataDirectory.resolve("spool"), SPOOL_CAPACITY_BYTES, registry));
     BatchVerifier batchVerifier = addResource(BatchVerifier.start(NativeCryptoProvider.INSTANCE));
-    SignatureMetrics.registerMeters(registry, batchVerifier);
+    SignatureMetrics.registerMeters(registry, "offpay.gateway", batchVerifier);
     RequestVerifier requestVerifier =
         addResource(RequestVerifier.start(batchVerifier, ledger.getShardClient()));
-    PacketCrypto crypto = new BatchPacketCrypto(batchVerifier, requestVerifier);
+
     CopyReplayer copyReplayer =
         addResource(new CopyReplayer(config.gatewayId(), ledger.getShardClient(), spool));
     NodeCopies nodeCopies =
@@ -144,7 +144,14 @@ public final class GatewayServer implements AutoCloseable {
     PacketPipeline pipeline =
         addResource(
             new PacketPipeline(
-                cluster, workers, crypto, spool, nodeCopies, budget, CACHE_CAPACITY, registry));
+                cluster,
+                workers,
+                PacketCrypto.REAL,
+                spool,
+                nodeCopies,
+                budget,
+                CACHE_CAPACITY,
+                registry));
     copyReplayer.startPolling(pipeline::replayCopies);
 
     JsonApi api =
@@ -191,7 +198,6 @@ public final class GatewayServer implements AutoCloseable {
                 new GatewayWarmUp(
                     listeners,
                     workers,
-                    crypto,
                     batchVerifier,
                     directory,
                     identity,

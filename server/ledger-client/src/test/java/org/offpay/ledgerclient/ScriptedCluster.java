@@ -24,6 +24,8 @@ import org.offpay.ledgerclient.shard.ReplicaRole;
 import org.offpay.ledgerclient.shard.ReplicaStatus;
 import org.offpay.ledgerclient.shard.ShardHandler;
 import org.offpay.ledgerclient.shard.ShardServer;
+import org.offpay.ledgerclient.shard.SignedDecisions;
+import org.offpay.ledgerclient.shard.VerdictRequest;
 import org.offpay.protocol.PaymentLayout;
 import org.offpay.protocol.WalletId;
 import org.offpay.transport.RpcException;
@@ -96,6 +98,19 @@ public final class ScriptedCluster {
       this.id = id;
       this.transport = transport;
       server = transport.listen(TestNetwork.FREE_PORT);
+    }
+
+    @Override
+    public CompletableFuture<SignedDecisions> answerPayments(int shard, VerdictRequest request) {
+      return decidePayments(shard, ByteBuffer.wrap(request.payments()))
+          .thenApply(
+              decisions -> {
+                SignedDecisions answers = SignedDecisions.allocate(decisions.length);
+                for (int index = 0; index < decisions.length; index++) {
+                  answers.setDecision(index, decisions[index]);
+                }
+                return answers;
+              });
     }
 
     @Override

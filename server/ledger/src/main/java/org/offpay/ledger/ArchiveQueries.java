@@ -72,6 +72,17 @@ record ArchiveQueries(
     return createPage(records, toIndex);
   }
 
+  /** See {@link Ledger#readLatestRecords}. */
+  ArchivePage readLatestRecords(long fromIndex, long maxDistance, int limit) {
+    long firstIndex =
+        Math.max(Math.min(fromIndex, endIndex), Math.max(startIndex, endIndex - maxDistance));
+    long toIndex = Math.min(endIndex, firstIndex + limit);
+    return new ArchivePage(
+        readRecords(LongStream.range(firstIndex, toIndex)).stream().map(FeedRecord::bytes).toList(),
+        toIndex,
+        endIndex - toIndex);
+  }
+
   FeedPage createPage(List<FeedRecord> records, long nextIndex) {
     return new FeedPage(
         records,

@@ -2,7 +2,6 @@ package org.offpay.ledger;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
@@ -162,24 +161,43 @@ public final class Ledger {
 
   /** Compares {@code payments} with the live allowances and recent decisions. Reads only memory. */
   public PaymentScreening screenPayments(byte[] payments) {
-    lock.lock();
-    return screenAndUnlock(new PaymentView(payments));
+    return findRecentDecisions(payments, screenAllowances(payments));
   }
 
   /** Like {@link #screenPayments}, but returns null instead of waiting for the lock. */
   public @Nullable PaymentScreening tryScreenPayments(byte[] payments) {
-    return lock.tryLock() ? screenAndUnlock(new PaymentView(payments)) : null;
+    PaymentScreening screening = tryScreenAllowances(payments);
+    return screening == null ? null : findRecentDecisions(payments, screening);
   }
 
-  private PaymentScreening screenAndUnlock(PaymentView payments) {
-    BitSet decidedIndexes = new BitSet();
-    PaymentScreening screening;
+  /** Like {@link #screenPayments}, but looks up no decision. */
+  public PaymentScreening screenAllowances(byte[] payments) {
+    return callLocked(() -> shard.settlement.screenPayments(new PaymentView(payments)));
+  }
+
+  /** Like {@link #screenAllowances}, but returns null instead of waiting for the lock. */
+  public @Nullable PaymentScreening tryScreenAllowances(byte[] payments) {
+    if (!lock.tryLock()) {
+      return null;
+    }
     try {
-      screening = callLocked(() -> shard.settlement.screenPayments(payments, decidedIndexes));
+      return screenAllowances(payments);
     } finally {
       lock.unlock();
     }
-    for (int index = -1; (index = decidedIndexes.nextSetBit(index + 1)) >= 0; ) {
+  }
+
+  /**
+   * Reads up to {@code limit} retained records of the archive from {@code fromIndex} on, but none
+   * that is more than {@code maxDistance} records before its end.
+   */
+  public ArchivePage readLatestRecords(long fromIndex, long maxDistance, int limit) {
+    return openArchive().readLatestRecords(fromIndex, maxDistance, limit);
+  }
+
+  private PaymentScreening findRecentDecisions(byte[] batch, PaymentScreening screening) {
+    PaymentView payments = new PaymentView(batch);
+    for (int index = -1; (index = screening.decidedIndexes().nextSetBit(index + 1)) >= 0; ) {
       PaymentView payment = payments.moveTo(index);
       byte[] record = archive.findRecentDecision(payment.getPayer(), payment.getSerial());
       screening.possibleCopyIndexes().set(index, record == null);

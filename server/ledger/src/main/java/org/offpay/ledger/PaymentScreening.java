@@ -7,9 +7,10 @@ import java.util.BitSet;
  *
  * @param matchingIndexes payments that have the id and the key of the allowance that covers their
  *     serial. No other allowance will ever cover it, so a log entry can omit both fields.
+ * @param decidedIndexes payments whose serial a live allowance has used
  * @param possibleCopyIndexes payments for whose serial the archive's files may hold a decision
  * @param decisions the packed decision of each copy of a recent payment, {@code
  *     Decision.packWithheld} for a payment past its deadline, and otherwise {@code Decision.NONE}
  */
 public record PaymentScreening(
-    BitSet matchingIndexes, BitSet possibleCopyIndexes, long[] decisions) {}
+    BitSet matchingIndexes, BitSet decidedIndexes, BitSet possibleCopyIndexes, long[] decisions) {}

@@ -62,11 +62,11 @@ final class Settlement {
     return decisions;
   }
 
-  /** Reads only memory. Sets {@code decidedIndexes} to the used serials of live allowances. */
-  PaymentScreening screenPayments(PaymentView payments, BitSet decidedIndexes) {
+  /** Reads only the live allowances, so it finds no decision. */
+  PaymentScreening screenPayments(PaymentView payments) {
     int count = payments.getCount();
     PaymentScreening screening =
-        new PaymentScreening(new BitSet(count), new BitSet(), new long[count]);
+        new PaymentScreening(new BitSet(count), new BitSet(), new BitSet(), new long[count]);
     for (int index = 0; index < count; index++) {
       if (index % PREFETCH_COUNT == 0) {
         live.prefetchRows(payments, index, Math.min(index + PREFETCH_COUNT, count));
@@ -75,7 +75,7 @@ final class Settlement {
       AllowanceRow allowance = live.find(payment.getPayer(), payment.getSerial());
       if (allowance == null || allowance.isDecided(payment.getSerial())) {
         screening.possibleCopyIndexes().set(index);
-        decidedIndexes.set(index, allowance != null);
+        screening.decidedIndexes().set(index, allowance != null);
       } else if (allowance.matches(payment)) {
         screening.matchingIndexes().set(index);
       }

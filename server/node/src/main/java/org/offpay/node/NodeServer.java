@@ -20,6 +20,10 @@ import org.offpay.cluster.monitoring.MonitoringServer;
 import org.offpay.cluster.tls.TlsCredentials;
 import org.offpay.consensus.HostOptions;
 import org.offpay.consensus.RaftHost;
+import org.offpay.crypto.CryptoWorkers;
+import org.offpay.crypto.NativeCryptoProvider;
+import org.offpay.crypto.batch.BatchVerifier;
+import org.offpay.crypto.batch.SignatureMetrics;
 import org.offpay.io.CriticalThreads;
 import org.offpay.ledgerclient.LedgerClient;
 import org.offpay.ledgerclient.admin.NodeAdminClient;
@@ -33,6 +37,7 @@ import org.offpay.node.replica.MemoryBudget;
 import org.offpay.node.replica.ReplicaResources;
 import org.offpay.node.replica.ReplicaRestore;
 import org.offpay.node.replica.ShardReplica;
+import org.offpay.node.verdict.VerdictResources;
 import org.offpay.node.warmup.WarmUp;
 import org.offpay.storage.StoreLimits;
 import org.offpay.transport.NodeLinks;
@@ -49,6 +54,10 @@ public final class NodeServer implements AutoCloseable {
   /** Set and explained in {@code node.options}. */
   private static final Duration MAX_WARM_UP_DURATION =
       Duration.ofSeconds(Long.getLong("offpay.warmUp.maxSeconds", 0));
+
+  /** Leaves a quarter of the processors to consensus and the ledger. */
+  private static final int CRYPTO_THREAD_COUNT =
+      Math.max(1, Runtime.getRuntime().availableProcessors() * 3 / 4);
 
   /** Closed in reverse order of opening. */
   private final Deque<AutoCloseable> components = new ArrayDeque<>();
@@ -98,12 +107,25 @@ public final class NodeServer implements AutoCloseable {
     int nodeId = config.nodeId();
     DataDirectory dataDirectory = addComponent(new DataDirectory(dataPath, config));
     ReplicaResources resources = addComponent(new ReplicaResources(budget));
+    NodeKeys keys = new NodeKeys(directory);
+    BatchVerifier batchVerifier =
+        addComponent(
+            MAX_WARM_UP_DURATION.isZero()
+                ? BatchVerifier.startOnDemand(NativeCryptoProvider.INSTANCE)
+                : BatchVerifier.start(NativeCryptoProvider.INSTANCE));
+    CryptoWorkers cryptoWorkers = addComponent(new CryptoWorkers(CRYPTO_THREAD_COUNT));
+    VerdictResources verdictResources =
+        addComponent(
+            new VerdictResources(
+                keys::findKeys, batchVerifier, cryptoWorkers, budget.decisionBytes()));
     WarmUp warmUp =
         addComponent(
             WarmUp.startInBackground(
                 directory,
                 nodeId,
                 resources,
+                batchVerifier,
+                cryptoWorkers,
                 dataDirectory.getWarmUpDirectory(),
                 MAX_WARM_UP_DURATION));
 
@@ -144,6 +166,7 @@ public final class NodeServer implements AutoCloseable {
                 host,
                 client.getShardClient(),
                 resources,
+                verdictResources,
                 clock.getLowerBound(),
                 margin,
                 selectStoreLimits(shard, current.getShardsOn(nodeId)));
@@ -168,7 +191,13 @@ public final class NodeServer implements AutoCloseable {
         Service.PACKET_COPIES,
         addComponent(new PacketCopyService(copyDirectory, System::nanoTime)));
     server.register(Service.VERDICT_CACHE, new EmptyVerdictCache());
-    client.getDocuments().watchDocument(DocumentType.OPAQUE_KEY_RING, new byte[0]);
+    client
+        .getDocuments()
+        .watchDocument(DocumentType.OPAQUE_KEY_RING, new byte[0])
+        .addListener(keys::offerRing);
+    ScheduledExecutorService keyThread = CriticalThreads.createScheduler("keys");
+    components.push(keyThread::shutdown);
+    keyThread.scheduleWithFixedDelay(keys::openOfferedRing, 2, 2, TimeUnit.SECONDS);
 
     server.register(
         Service.TOPOLOGY_OFFER,
@@ -190,6 +219,9 @@ public final class NodeServer implements AutoCloseable {
     client.getDocuments().registerMetrics(registry);
     client.getShardClient().getStageTimers().registerMetrics(registry);
     resources.registerMetrics(registry);
+    SignatureMetrics.registerMeters(registry, "offpay.node", batchVerifier);
+    verdictResources.registerMetrics(registry);
+    keys.registerMetrics(registry);
     NodeMetrics metrics = new NodeMetrics(registry, replicas, dataPath);
     topology.addListener(current -> metrics.updateShards(current, nodeId));
     addComponent(

@@ -13,6 +13,8 @@ import org.offpay.ledger.api.query.Query;
 import org.offpay.ledgerclient.shard.NodeStatus;
 import org.offpay.ledgerclient.shard.NotLeaderException;
 import org.offpay.ledgerclient.shard.ShardHandler;
+import org.offpay.ledgerclient.shard.SignedDecisions;
+import org.offpay.ledgerclient.shard.VerdictRequest;
 import org.offpay.node.replica.ShardReplica;
 
 /** Passes shard calls to the local replica of their shard. */
@@ -25,6 +27,11 @@ final class ReplicaRouter implements ShardHandler {
     this.nodeId = nodeId;
     this.replicas = replicas;
     this.topologyVersion = topologyVersion;
+  }
+
+  @Override
+  public CompletableFuture<SignedDecisions> answerPayments(int shard, VerdictRequest request) {
+    return getReplica(shard).answerPayments(request);
   }
 
   @Override

@@ -35,7 +35,7 @@ class AllowanceLimitTest {
       nodes.waitUntilReady(0, 1, 2);
       SyntheticPayer payer = nodes.createPayer(0, Limits.MAX_DURATION_MILLIS);
       nodes.stopNodes(2);
-      nodes.memoryBudgets.put(2, new MemoryBudget(1, 0, 1 << 20));
+      nodes.memoryBudgets.put(2, new MemoryBudget(1, 0, 1 << 20, 16 << 20));
       nodes.startNodes(2);
       waitUntil(() -> isRefused(nodes, createIssue(createFundedPayer(nodes))));
       IssueAllowance issue = createIssue(createFundedPayer(nodes));

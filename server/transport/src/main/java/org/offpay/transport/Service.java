@@ -23,6 +23,8 @@ public enum Service {
   PACKET_COPIES(11),
   /** A newer topology for a node that has not reached shard 0 since its start. */
   TOPOLOGY_OFFER(12),
+  /** Payments that the shard verifies, decides and signs. {@link #PAYMENTS} only decides. */
+  VERDICTS(13),
   /** The bytes that a node has left for live allowances. */
   FREE_MEMORY(14);
 
@@ -39,7 +41,7 @@ public enum Service {
   boolean allowsRole(Role role) {
     return switch (this) {
       case SHARD, STATUS, TOPOLOGY -> true;
-      case PAYMENTS, VERDICT_CACHE, PACKET_COPIES -> role.isGateway();
+      case PAYMENTS, VERDICTS, VERDICT_CACHE, PACKET_COPIES -> role.isGateway();
       case RAFT, RECOVERY, TOPOLOGY_OFFER, FREE_MEMORY -> role == Role.NODE;
       case BALANCES, LEGACY_BALANCES -> role != Role.NODE;
       case ADMINISTRATION -> role == Role.OPERATOR;

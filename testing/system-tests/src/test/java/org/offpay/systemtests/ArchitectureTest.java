@@ -51,7 +51,8 @@ class ArchitectureTest {
           entry("transport", "ledger.api cluster"),
           entry("ledgerclient", "protocol ledger.api io cluster transport"),
           entry("consensus", "io cluster transport ledgerclient"),
-          entry("node", "protocol ledger io storage cluster transport ledgerclient consensus"),
+          entry(
+              "node", "protocol crypto ledger io storage cluster transport ledgerclient consensus"),
           entry("api", "protocol"),
           entry("banking", "protocol crypto ledger.api cluster transport ledgerclient api"),
           entry(
@@ -142,17 +143,21 @@ class ArchitectureTest {
   }
 
   @Test
-  void node_doesNoPaymentCryptography() {
+  void replication_doesNoPaymentCryptography() {
     noClasses()
         .that()
-        .resideInAnyPackage("org.offpay.node..", "org.offpay.storage..", "org.offpay.consensus..")
+        .resideInAnyPackage(
+            "org.offpay.node.proposal..",
+            "org.offpay.node.replica..",
+            "org.offpay.storage..",
+            "org.offpay.consensus..")
         .should()
         .dependOnClassesThat()
         .areAssignableTo(CryptoProvider.class)
         .check(CLASSES);
   }
 
-  /** The audit must find a signature that the gateways' own batch arithmetic wrongly accepted. */
+  /** The audit must find a signature that the nodes' own batch arithmetic wrongly accepted. */
   @Test
   void audit_verifiesWithTheLibraryAlone() {
     noClasses()

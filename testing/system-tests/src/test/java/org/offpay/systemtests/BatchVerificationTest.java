@@ -27,9 +27,9 @@ import org.offpay.protocol.crypto.SigningKey;
 import org.offpay.protocol.ticket.TicketNonce;
 import org.offpay.systemtests.support.TestCluster;
 
-/** The only system test whose gateway has the optimizing compiler, which batches need. */
+/** Batch verification in a node with its shipped JVM options. */
 class BatchVerificationTest {
-  private static final ServerId GATEWAY = ServerId.ofGateway(0);
+  private static final ServerId NODE = ServerId.ofNode(0);
   private static final int PAYMENT_COUNT = 100;
 
   @RegisterExtension final TestCluster test = new TestCluster(new LocalClusterOptions(1, 1));
@@ -57,18 +57,18 @@ class BatchVerificationTest {
     assertThat(verdicts.subList(2, 4)).containsOnly(test.settlePayment(payer.resealPayment(last)));
     assertThat(verdicts.subList(4, verdicts.size())).allMatch(Verdict::isReceipt);
     test.assertTransferred(payer, payee, PAYMENT_COUNT);
-    assertThat(test.fetchMetrics(GATEWAY))
-        .containsPattern("offpay_gateway_signatures_total\\{verifier=\"batch\"} [1-9]")
-        .contains("offpay_gateway_batch_verifier_state{state=\"active\"} 1.0");
+    assertThat(test.fetchMetrics(NODE))
+        .containsPattern("offpay_node_signatures_total\\{verifier=\"batch\"} [1-9]")
+        .contains("offpay_node_batch_verifier_state{state=\"active\"} 1.0");
   }
 
   private void restartWithBatchVerification() throws IOException {
     LocalCluster cluster = test.getCluster();
-    Path logFile = cluster.getServers().getProcess(GATEWAY).getLogFile();
-    cluster.killServer(GATEWAY);
+    Path logFile = cluster.getServers().getProcess(NODE).getLogFile();
+    cluster.killServer(NODE);
     Files.writeString(logFile, "");
-    cluster.getServers().startServer(GATEWAY, List.of("-XX:TieredStopAtLevel=4"));
-    cluster.waitUntilCaughtUp(GATEWAY);
+    cluster.getServers().startServer(NODE, List.of("-Doffpay.warmUp.maxSeconds=1"));
+    cluster.waitUntilCaughtUp(NODE);
     waitUntilAsserted(() -> assertThat(logFile).content().contains("Signatures are verified"));
     assumeFalse(Files.readString(logFile).contains("no 256-bit vectors"), "no AVX2");
   }

@@ -1,6 +1,7 @@
 package org.offpay.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.offpay.systemtests.support.TestCluster.waitUntilAsserted;
 
 import java.io.IOException;
 import java.util.HashMap;
@@ -57,6 +58,31 @@ class KeyRotationTest {
     test.settlePayment(carried);
     test.assertTransferred(oldPayer, oldPayee, 3);
     test.assertLedgerConsistent();
+  }
+
+  @Test
+  void rotate_signingKey_nodesSignWithTheNewKey() throws Exception {
+    SamplePayer payer = test.createPayer(1);
+    SampleWallet payee = test.createWallet(2);
+    ServerId leader = test.waitForReplicas(1).get(0);
+    test.runCommand("keys", "rotate", "signing");
+    waitUntilAsserted(
+        () -> assertThat(test.sumMetric(leader, "offpay_node_key_ring_version")).isEqualTo(2));
+    SamplePayment payment = payer.createPayment(0, payee, 1);
+
+    Verdict receipt = test.settlePayment(payment);
+
+    assertThat(receipt.signingKeyId()).isEqualTo(2);
+    for (int gatewayId = 0; gatewayId < 2; gatewayId++) {
+      assertThat(
+              test.getBank()
+                  .uploadUntilDecided(
+                      gatewayId, List.of(payment.packet(), payer.resealPayment(payment).packet())))
+          .containsOnly(receipt);
+      assertThat(
+              test.sumMetric(ServerId.ofGateway(gatewayId), "offpay_gateway_verdicts_signed_total"))
+          .isZero();
+    }
   }
 
   private void rotateUnderLoad() throws Exception {

@@ -34,9 +34,9 @@ public final class ClusterProvisioner {
   /** The holder of the credentials that the {@code offpay} commands use. */
   public static final Identity OPERATOR = new Identity(Role.OPERATOR, FileNames.OPERATOR_DIRECTORY);
 
-  /** Writes the offline keys and each gateway's first key ring. */
+  /** Writes the offline keys and each server's first key ring. */
   public interface KeyRingWriter {
-    KeyRing writeKeys(Path offlineDirectory, Map<Integer, Path> gatewayDirectories)
+    KeyRing writeKeys(Path offlineDirectory, Map<String, Path> serverDirectories)
         throws IOException;
   }
 
@@ -48,8 +48,7 @@ public final class ClusterProvisioner {
     createCluster(
         directory,
         layout,
-        (offline, gateways) ->
-            KeyFiles.initializeBank(offline, gateways, System.currentTimeMillis()),
+        (offline, servers) -> KeyFiles.initializeBank(offline, servers, System.currentTimeMillis()),
         layout.shardCount());
     new PendingFoundings(directory).addAllShards();
   }
@@ -60,11 +59,10 @@ public final class ClusterProvisioner {
       throws IOException {
     Topology topology = layout.createTopology(foundingShardCount);
     requireEmpty(directory.getPath());
-    Map<Integer, Path> gatewayDirectories =
-        topology.gateways().stream()
-            .map(gateway -> ServerId.ofGateway(gateway.id()))
-            .collect(toMap(ServerId::index, directory::getServerDirectory));
-    KeyRing ring = keys.writeKeys(directory.getOfflineDirectory(), gatewayDirectories);
+    Map<String, Path> serverDirectories =
+        ServerId.listServers(topology).stream()
+            .collect(toMap(ServerId::toString, directory::getServerDirectory));
+    KeyRing ring = keys.writeKeys(directory.getOfflineDirectory(), serverDirectories);
     KeyFiles.writeInitialRing(
         directory.getOperatorDirectory(),
         KeyRingDocument.TYPE.readInitialValue(directory.getServerDirectory(ServerId.ofGateway(0))));

@@ -50,7 +50,9 @@ class ClusterProvisionerTest {
             "topology.json",
             "monitoring-access.json",
             "tls-identity.pem",
-            "tls-ca.pem");
+            "tls-ca.pem",
+            "key-ring.json",
+            "wrapping-key.json");
     assertThat(listFiles("gateway-0"))
         .containsExactlyInAnyOrder(
             "gateway.json",

@@ -1,5 +1,9 @@
 package org.offpay.cli.keys;
 
+import static java.util.stream.Collectors.joining;
+
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
@@ -21,7 +25,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** {@code offpay keys}. Each subcommand prints the resulting key ring. */
-@Command(name = "keys", description = "List, rotate and revoke the bank's online keys.")
+@Command(name = "keys", description = "List, rotate, revoke and share the bank's online keys.")
 public final class KeysCommand {
   private record KeyRow(String kind, int id, String state, @Nullable Long expiresAtMillis) {}
 
@@ -56,6 +60,27 @@ public final class KeysCommand {
       @Parameters(paramLabel = "KIND", description = "signing, sealing or enrolment.") KeyKind kind,
       @Parameters(paramLabel = "ID", description = "The id that 'list' shows.") int id) {
     runOperation(cluster, output, operations -> operations.revokeKey(kind, id));
+  }
+
+  @Command(
+      name = "share",
+      description = "Let the nodes of a cluster from before release 0.8.0 sign verdicts.")
+  void shareKeys(@Mixin ClusterOption cluster, @Mixin OutputOption output) throws IOException {
+    try (ClusterAdmin admin = cluster.connectAdmin()) {
+      KeyOperations operations = new KeyOperations(admin);
+      List<Path> files = operations.shareWithNodes();
+      String notice =
+          files.isEmpty()
+              ? "The key ring already has every node.\n"
+              : files.stream()
+                  .map(file -> "  " + file + "\n")
+                  .collect(
+                      joining(
+                          "",
+                          "Copy each of these files to its node's directory; the node needs no restart:\n",
+                          admin.getDirectory().describeOfflineChange()));
+      printRing(output, operations.fetchRing(), notice);
+    }
   }
 
   private static void runOperation(

@@ -15,13 +15,15 @@ public final class StageTimers {
   /** The stages in the order in which a new payment passes them. */
   public enum Stage {
     /** Gateway: from the receipt of a batch's oldest packet until a thread takes the batch. */
-    VERIFY_QUEUE,
-    /** Gateway: opening and verifying a batch. */
-    VERIFY,
+    OPEN_QUEUE,
+    /** Gateway: opening a batch. */
+    OPEN,
     /** Gateway: the wait for the next dispatch, and for credit. */
     DISPATCH,
     /** Gateway: the round trip to the leader, which includes the node's stages. */
     SHARD_CALL,
+    /** Node: from the arrival of a batch's oldest payment until its signatures are verified. */
+    VERIFY,
     /** Node: screening a call, and reading the decisions of its copies. */
     LOOKUP,
     /** Node: the wait for the next log entry. */
@@ -30,8 +32,10 @@ public final class StageTimers {
     COMMIT,
     /** Node: deciding an entry. */
     APPLY,
-    /** Gateway: from the leader's response until the verdicts are signed. */
-    SIGN
+    /** Node: from the decisions until they are signed. */
+    SIGN,
+    /** Gateway: from the leader's response until the verdicts are encoded. */
+    ANSWER
   }
 
   private static final Duration[] BUCKET_BOUNDS =

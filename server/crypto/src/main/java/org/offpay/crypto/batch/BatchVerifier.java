@@ -6,6 +6,7 @@ import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -23,6 +24,8 @@ public final class BatchVerifier implements AutoCloseable {
 
   /** The library rechecks one accepted signature in this many, which adds 1% to their cost. */
   private static final int RECHECK_INTERVAL = 1_024;
+
+  static final int WARM_UP_DEMAND_COUNT = 20_000;
 
   /** In every state but {@code ACTIVE}, the library verifies all signatures. */
   public enum State {
@@ -43,6 +46,7 @@ public final class BatchVerifier implements AutoCloseable {
   private final LongAdder batchedCount = new LongAdder();
   private final LongAdder libraryCount = new LongAdder();
   private final Thread warmUpThread = new Thread(this::warmUp, "batch-verifier-warm-up");
+  private final AtomicBoolean isWarmUpStarted = new AtomicBoolean();
   private volatile State state = State.WARMING_UP;
   private volatile @Nullable Acceleration acceleration;
 
@@ -54,11 +58,22 @@ public final class BatchVerifier implements AutoCloseable {
 
   /** Returns a verifier that is usable at once, and warms up on a background thread. */
   public static BatchVerifier start(CryptoProvider library) {
-    LongSupplier cpuClock = ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime;
-    var verifier = new BatchVerifier(library, cpuClock, RECHECK_INTERVAL);
-    verifier.warmUpThread.setDaemon(true);
-    verifier.warmUpThread.start();
+    BatchVerifier verifier = startOnDemand(library);
+    verifier.startWarmUp();
     return verifier;
+  }
+
+  /** Like {@link #start}, but warms up only once the library has taken a quarter of that time. */
+  public static BatchVerifier startOnDemand(CryptoProvider library) {
+    return new BatchVerifier(
+        library, ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime, RECHECK_INTERVAL);
+  }
+
+  private void startWarmUp() {
+    if (!isWarmUpStarted.getAndSet(true)) {
+      warmUpThread.setDaemon(true);
+      warmUpThread.start();
+    }
   }
 
   /** Returns an empty batch, for one thread to reuse. It grows to about 2 MB. */
@@ -97,6 +112,7 @@ public final class BatchVerifier implements AutoCloseable {
 
   @Override
   public void close() {
+    isWarmUpStarted.set(true);
     warmUpThread.interrupt();
   }
 
@@ -118,6 +134,9 @@ public final class BatchVerifier implements AutoCloseable {
   void recordVerdicts(int acceptedCount, int totalCount) {
     batchedCount.add(acceptedCount);
     libraryCount.add(totalCount - acceptedCount);
+    if (state == State.WARMING_UP && libraryCount.sum() >= WARM_UP_DEMAND_COUNT) {
+      startWarmUp();
+    }
   }
 
   private void warmUp() {

@@ -10,15 +10,12 @@ import java.util.TreeMap;
 import org.offpay.cluster.config.ConfigCodec;
 import org.offpay.cluster.config.ConfigException;
 import org.offpay.cluster.config.FileNames;
-import org.offpay.cluster.tls.Identity;
 import org.offpay.io.DurableFiles;
 import org.offpay.protocol.crypto.PortableCryptoProvider;
 import org.offpay.protocol.crypto.SecretBytes;
 import org.offpay.protocol.keys.Curve25519Key;
 
-/**
- * The files that hold the offline keys and each gateway's wrapping key, readable by their owner.
- */
+/** The files that hold the offline keys and each server's wrapping key, readable by their owner. */
 public final class KeyFiles {
   private static final String ROOT_KEY = "root-key.json";
   private static final String WRAPPING_KEY = "wrapping-key.json";
@@ -28,20 +25,20 @@ public final class KeyFiles {
   private KeyFiles() {}
 
   /**
-   * Generates a new bank's keys. Writes the offline keys, and each gateway's wrapping key with
+   * Generates a new bank's keys. Writes the offline keys, and each server's wrapping key with
    * version 0 of the key ring.
    *
-   * @param gatewayDirectories by gateway id
+   * @param serverDirectories by server name
    */
   public static KeyRing initializeBank(
-      Path offlineDirectory, Map<Integer, Path> gatewayDirectories, long nowMillis)
+      Path offlineDirectory, Map<String, Path> serverDirectories, long nowMillis)
       throws IOException {
     OfflineKeys offlineKeys =
         OfflineKeys.importKeys(
             createSecret(offlineDirectory.resolve(ROOT_KEY)),
             createSecret(offlineDirectory.resolve(WRAPPING_KEY)));
     return distributeRing(
-        KeyRingEditor.createRing(offlineKeys, nowMillis), offlineDirectory, gatewayDirectories);
+        KeyRingEditor.createRing(offlineKeys, nowMillis), offlineDirectory, serverDirectories);
   }
 
   public static OfflineKeys readOfflineKeys(Path offlineDirectory) {
@@ -54,6 +51,14 @@ public final class KeyFiles {
       DurableFiles.write(
           targetDirectory.resolve(name), Files.readAllBytes(sourceDirectory.resolve(name)));
     }
+  }
+
+  public static boolean hasWrappingKey(Path directory) {
+    return Files.exists(getWrappingKeyFile(directory));
+  }
+
+  public static Path getWrappingKeyFile(Path directory) {
+    return directory.resolve(WRAPPING_KEY);
   }
 
   public static SecretBytes readWrappingKey(Path directory) {
@@ -73,14 +78,13 @@ public final class KeyFiles {
   }
 
   static KeyRing distributeRing(
-      KeyRingEditor editor, Path offlineDirectory, Map<Integer, Path> gatewayDirectories)
+      KeyRingEditor editor, Path offlineDirectory, Map<String, Path> serverDirectories)
       throws IOException {
-    for (Map.Entry<Integer, Path> gateway : new TreeMap<>(gatewayDirectories).entrySet()) {
-      editor.addGateway(
-          Identity.ofGateway(gateway.getKey()).name(), createWrappingKey(gateway.getValue()));
+    for (Map.Entry<String, Path> server : new TreeMap<>(serverDirectories).entrySet()) {
+      editor.addRecipient(server.getKey(), createWrappingKey(server.getValue()));
     }
     KeyRingDocument document = new KeyRingDocument(editor.signRing());
-    for (Path directory : gatewayDirectories.values()) {
+    for (Path directory : serverDirectories.values()) {
       writeInitialRing(directory, document);
     }
     OfflineRing.saveRing(offlineDirectory, document);

@@ -20,7 +20,7 @@ import org.offpay.protocol.keys.RootSigner;
 
 /**
  * One version of the {@code key-ring} cluster document. The root key signs all of it, so the nodes
- * that store it can neither read nor replace a key.
+ * that store it cannot replace a key, and only its recipients can read one.
  *
  * @param protocolVersion what a gateway must implement before it may reject an unknown kind of
  *     packet

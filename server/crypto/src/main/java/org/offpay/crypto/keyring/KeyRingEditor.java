@@ -48,7 +48,7 @@ public final class KeyRingEditor {
     this.publicKeys = publicKeys;
   }
 
-  /** Starts version 0, with one active key of each kind and no gateway. */
+  /** Starts version 0, with one active key of each kind and no server. */
   static KeyRingEditor createRing(OfflineKeys offlineKeys, long nowMillis) {
     KeyRingEditor editor =
         new KeyRingEditor(
@@ -66,7 +66,7 @@ public final class KeyRingEditor {
     return copyRing(offlineKeys, ring, ring.version() + 1);
   }
 
-  /** Starts version 0 for a new cluster, with the keys of {@code ring} and no gateway. */
+  /** Starts version 0 for a new cluster, with the keys of {@code ring} and no server. */
   static KeyRingEditor restartRing(OfflineKeys offlineKeys, KeyRing ring) {
     KeyRingEditor editor = copyRing(offlineKeys, ring, 0);
     editor.wrappingKeysByName.keySet().retainAll(Set.of(OFFLINE_RECIPIENT));
@@ -173,8 +173,8 @@ public final class KeyRingEditor {
     return this;
   }
 
-  /** Gives the gateway {@code name} every key. */
-  public KeyRingEditor addGateway(String name, Curve25519Key wrappingKey) {
+  /** Gives the server {@code name} every key. */
+  public KeyRingEditor addRecipient(String name, Curve25519Key wrappingKey) {
     Curve25519Key existing = wrappingKeysByName.putIfAbsent(name, wrappingKey);
     if (existing != null && !existing.equals(wrappingKey)) {
       throw new IllegalArgumentException(
@@ -184,10 +184,10 @@ public final class KeyRingEditor {
   }
 
   /**
-   * Withholds this and later versions from the gateway {@code name}. It keeps the keys that it had,
+   * Withholds this and later versions from the server {@code name}. It keeps the keys that it had,
    * so none of those can be activated any more.
    */
-  public KeyRingEditor removeGateway(String name) {
+  public KeyRingEditor removeRecipient(String name) {
     if (wrappingKeysByName.remove(name) != null) {
       retirePublishedKeys();
     }
@@ -231,7 +231,7 @@ public final class KeyRingEditor {
     return isCompatible;
   }
 
-  /** Prevents the activation of the keys that gateways already have. */
+  /** Prevents the activation of the keys that servers already have. */
   public void retirePublishedKeys() {
     entries.replaceAll(
         entry -> entry.state() == KeyState.PUBLISHED ? entry.withState(KeyState.RETAINED) : entry);

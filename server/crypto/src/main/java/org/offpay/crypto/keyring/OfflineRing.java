@@ -50,7 +50,7 @@ public final class OfflineRing {
    *
    * @param savedRings the rings in the backup
    * @param restoredRing that of an earlier restore of the backup, which this directory may lack
-   * @param gatewayDirectories by gateway id
+   * @param serverDirectories by server name
    * @param isRehearsal leaves this directory unchanged, since the old cluster goes on rotating keys
    */
   public KeyRing restoreBank(
@@ -59,7 +59,7 @@ public final class OfflineRing {
       long restoredToMillis,
       long nowMillis,
       Path newOfflineDirectory,
-      Map<Integer, Path> gatewayDirectories,
+      Map<String, Path> serverDirectories,
       boolean isRehearsal)
       throws IOException {
     KeyRingEditor editor = mergeRings(savedRings, restoredRing);
@@ -71,7 +71,7 @@ public final class OfflineRing {
     }
     editor.addRestoreEpoch(restoredToMillis);
     KeyFiles.copyOfflineKeys(offlineDirectory, newOfflineDirectory);
-    return KeyFiles.distributeRing(editor, newOfflineDirectory, gatewayDirectories);
+    return KeyFiles.distributeRing(editor, newOfflineDirectory, serverDirectories);
   }
 
   /** Versions restart with each restore, but keys and statements are only ever added. */

@@ -17,7 +17,7 @@ import org.offpay.protocol.sync.TokenKeys;
 import org.offpay.protocol.ticket.TicketKeys;
 import org.offpay.protocol.upload.PacketVerifier;
 
-/** One version of the key ring, opened with a gateway's wrapping key. Immutable. */
+/** One version of the key ring, opened with a server's wrapping key. Immutable. */
 public final class OnlineKeys {
   private final KeyRing ring;
   private final Map<Integer, BankSigner> signersById = new HashMap<>();

@@ -14,7 +14,7 @@ import org.offpay.protocol.encoding.MalformedMessageException;
 import org.offpay.protocol.keys.Curve25519Key;
 
 /**
- * A holder of the online keys: a gateway, or the operator's offline directory.
+ * A holder of the online keys: a gateway, a node, or the operator's offline directory.
  *
  * @param wrappedSecrets the secrets of all keys, in the order of the entries, sealed with HPKE to
  *     {@code publicKey}

@@ -29,7 +29,8 @@ class KeyFilesTest {
         List.of(
             directory.resolve("first"), directory.resolve("second"), directory.resolve("restored"));
     KeyRing ring =
-        KeyFiles.initializeBank(offline, Map.of(0, gateways.get(0), 1, gateways.get(1)), 0);
+        KeyFiles.initializeBank(
+            offline, Map.of("gateway-0", gateways.get(0), "gateway-1", gateways.get(1)), 0);
     KeyRing restored =
         new OfflineRing(offline, ring.getBankId())
             .restoreBank(
@@ -38,7 +39,7 @@ class KeyFilesTest {
                 0,
                 0,
                 directory.resolve("new-offline"),
-                Map.of(0, gateways.get(2)),
+                Map.of("gateway-0", gateways.get(2)),
                 false);
 
     assertThat(restored.version()).isZero();

@@ -28,7 +28,7 @@ class KeyRingTest {
   private final SecretBytes gatewaySecret = SecretBytes.generate(random);
   private byte[] document =
       KeyRingEditor.createRing(offlineKeys, NOW_MILLIS)
-          .addGateway("gateway-0", derivePublicKey(gatewaySecret))
+          .addRecipient("gateway-0", derivePublicKey(gatewaySecret))
           .signRing();
 
   @Test
@@ -48,16 +48,16 @@ class KeyRingTest {
   }
 
   @Test
-  void removeGateway_duringRotation_nextRotationActivatesKeysThatItNeverHad() {
+  void removeRecipient_duringRotation_nextRotationActivatesKeysThatItNeverHad() {
     SecretBytes stolenSecret = SecretBytes.generate(random);
-    editRing(editor -> editor.addGateway("gateway-1", derivePublicKey(stolenSecret)));
+    editRing(editor -> editor.addRecipient("gateway-1", derivePublicKey(stolenSecret)));
     for (KeyKind kind : KeyKind.values()) {
       editRing(editor -> editor.publishKey(kind));
     }
     List<SecretBytes> stolenKeys =
         KeyRing.decode(CRYPTO, document).unwrapSecrets(CRYPTO.importX25519Key(stolenSecret));
 
-    editRing(editor -> editor.removeGateway("gateway-1"));
+    editRing(editor -> editor.removeRecipient("gateway-1"));
 
     for (KeyKind kind : KeyKind.values()) {
       KeyRing ring = rotateKey(kind).getRing();
@@ -116,8 +116,8 @@ class KeyRingTest {
     SecretBytes newSecret = SecretBytes.generate(random);
     Verdict receipt =
         signReceipt(
-            editRing(editor -> editor.addGateway("gateway-1", derivePublicKey(newSecret))), 1);
-    assertThatThrownBy(() -> editRing(editor -> editor.removeGateway("gateway-0")))
+            editRing(editor -> editor.addRecipient("gateway-1", derivePublicKey(newSecret))), 1);
+    assertThatThrownBy(() -> editRing(editor -> editor.removeRecipient("gateway-0")))
         .hasMessageContaining("no recipient");
     assertThat(signReceipt(openRing(newSecret), 1)).isEqualTo(receipt);
   }
@@ -131,7 +131,7 @@ class KeyRingTest {
         OfflineKeys.importKeys(SecretBytes.generate(random), SecretBytes.generate(random));
     byte[] foreign =
         KeyRingEditor.createRing(otherKeys, NOW_MILLIS)
-            .addGateway("gateway-0", derivePublicKey(gatewaySecret))
+            .addRecipient("gateway-0", derivePublicKey(gatewaySecret))
             .signRing();
     assertThatThrownBy(() -> opener.openRing(new KeyRingDocument(foreign)))
         .hasMessageContaining("of bank " + otherKeys.root().getBankId());

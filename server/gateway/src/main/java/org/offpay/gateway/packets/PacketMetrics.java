@@ -17,7 +17,7 @@ final class PacketMetrics {
     LOCAL_CACHE,
     /** Joined the computation of a concurrent copy. */
     JOINED,
-    /** Opened and verified. */
+    /** Opened, and passed to its shard or rejected. */
     PROCESSED,
 
     /** Refused for overload. */
@@ -27,12 +27,17 @@ final class PacketMetrics {
   private final Map<Handling, Counter> uploadCounters;
   private final Map<Outcome, Counter> verdictCounters;
   private final Counter discardCounter;
+  private final Counter signatureCounter;
 
   PacketMetrics(MeterRegistry registry) {
     uploadCounters =
         registerCounters(registry, "offpay.gateway.uploads", "handling", Handling.class);
     verdictCounters =
         registerCounters(registry, "offpay.gateway.verdicts", "outcome", Outcome.class);
+    signatureCounter =
+        Counter.builder("offpay.gateway.verdicts.signed")
+            .description("Verdicts that no node had signed")
+            .register(registry);
     discardCounter =
         Counter.builder("offpay.gateway.packets.discarded")
             .description("Refused packets that the spool could not keep")
@@ -51,6 +56,10 @@ final class PacketMetrics {
     if (submission.hasSender()) {
       requireNonNull(uploadCounters.get(handling)).increment(packetCount);
     }
+  }
+
+  void countSignature() {
+    signatureCounter.increment();
   }
 
   void countVerdict(Outcome outcome) {

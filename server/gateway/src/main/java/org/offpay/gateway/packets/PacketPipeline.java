@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.offpay.crypto.Workers;
 import org.offpay.gateway.budget.ByteBudget;
 import org.offpay.gateway.budget.WorkClass;
 import org.offpay.gateway.spool.Partition;
@@ -254,7 +255,7 @@ public final class PacketPipeline implements AutoCloseable {
         .thenRun(lease::release);
   }
 
-  /** Returns the partition of a packet in progress: its shard's, once it has been verified. */
+  /** Returns the partition of a packet in progress: its shard's, once it has been opened. */
   Partition findPartition(byte[] packet) {
     return packets.findPartition(packet);
   }

@@ -6,7 +6,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 import org.offpay.cluster.monitoring.StageTimers.Stage;
+import org.offpay.crypto.Workers;
 import org.offpay.crypto.keyring.OnlineKeys;
 import org.offpay.gateway.packets.DocumentConfirmer.KnownDocuments;
 import org.offpay.gateway.spool.Partition;
@@ -14,20 +16,22 @@ import org.offpay.ledger.api.Decision;
 import org.offpay.ledgerclient.shard.PaymentSource;
 import org.offpay.ledgerclient.shard.ShardClient;
 import org.offpay.ledgerclient.shard.ShardUnavailableException;
+import org.offpay.ledgerclient.shard.SignedDecisions;
+import org.offpay.ledgerclient.shard.VerdictRequest;
 import org.offpay.protocol.BankSigner;
 import org.offpay.protocol.Outcome;
-import org.offpay.protocol.PaymentLayout;
+import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.VerdictSubject;
-import org.offpay.protocol.WalletId;
-import org.offpay.protocol.upload.PacketCheck;
 import org.offpay.protocol.upload.PacketCheck.Rejected;
-import org.offpay.protocol.upload.PacketCheck.Verified;
+import org.offpay.protocol.upload.PacketOpening;
+import org.offpay.protocol.upload.PacketOpening.Opened;
+import org.offpay.protocol.upload.PacketVerifier;
 import org.offpay.transport.Futures;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes a batch of new packets through verification, their shards' decisions and signing.
+ * Takes a batch of new packets to their shards, and turns the answers into verdicts.
  *
  * @param resultHandler gets each task once, with the keys that signed its verdict
  */
@@ -49,9 +53,9 @@ record PacketProcessor(
 
   private static final int SIGNATURE_MICROS = 10;
 
-  /** Verified payments for one call. */
+  /** Payments for one call. */
   private record ShardBatch(
-      int shard, PaymentSource source, List<PacketTask> tasks, List<Verified> payments) {
+      int shard, PaymentSource source, List<PacketTask> tasks, List<Opened> payments) {
     ShardBatch(int shard, PaymentSource source) {
       this(shard, source, new ArrayList<>(), new ArrayList<>());
     }
@@ -60,104 +64,81 @@ record PacketProcessor(
   /** Runs on a worker thread. */
   void processBatch(List<PacketTask> tasks) {
     KnownDocuments known = confirmer.getKnownDocuments();
-    List<byte[]> packets = new ArrayList<>(tasks.size());
     long startNanos = getNowNanos();
     long waitNanos = 0;
+    ShardBatch[] batches = new ShardBatch[2 * known.shardCount()];
+    List<PacketTask> rejected = new ArrayList<>();
+    List<PacketTask> unconfirmed = new ArrayList<>();
     for (PacketTask task : tasks) {
-      packets.add(task.packet);
       if (task.submission.hasSender()) {
         waitNanos = Math.max(waitNanos, startNanos - task.submission.receivedAtNanos);
       }
-    }
-    PacketCheck[] checks;
-    try {
-      checks = crypto.checkPackets(known.keys(), packets);
-    } catch (RuntimeException e) {
-      // Any phone chooses these bytes, so a defect in their handling must cost only that packet.
-      if (tasks.size() > 1) {
-        tasks.forEach(task -> processBatch(List.of(task)));
-      } else {
-        logger.error("Checking a packet failed", e);
-        deferTasks(tasks, Partition.UNOPENED);
-      }
-      return;
-    }
-    recordStage(Stage.VERIFY_QUEUE, waitNanos);
-    recordStage(Stage.VERIFY, getNowNanos() - startNanos);
-    submitPayments(tasks, checks, known.shardCount());
-    rejectPackets(tasks, checks, known);
-  }
-
-  /** Submits the verified payments, and turns those of an unknown shard into rejections. */
-  private void submitPayments(List<PacketTask> tasks, PacketCheck[] checks, int shardCount) {
-    ShardBatch[] batches = new ShardBatch[2 * shardCount];
-    for (int index = 0; index < checks.length; index++) {
-      if (!(checks[index] instanceof Verified payment)) {
-        continue;
-      }
-      int shard =
-          WalletId.getShard(
-              ByteBuffer.wrap(payment.signedPayment()).getLong(PaymentLayout.PAYER_OFFSET));
-      if (shard >= shardCount) {
-        checks[index] = new Rejected(payment.paymentId(), Outcome.FORGED, /* provisional= */ true);
-        continue;
-      }
-      tasks.get(index).shard = shard;
-      PaymentSource source =
-          tasks.get(index).submission.hasSender() ? PaymentSource.UPLOAD : PaymentSource.REPLAY;
-      int slot = source == PaymentSource.UPLOAD ? shard : shardCount + shard;
-      if (batches[slot] == null) {
-        batches[slot] = new ShardBatch(shard, source);
-      }
-      batches[slot].tasks().add(tasks.get(index));
-      batches[slot].payments().add(payment);
-      if (batches[slot].tasks().size() == MAX_CALL_PAYMENTS) {
-        decidePayments(batches[slot]);
-        batches[slot] = null;
-      }
-    }
-    Arrays.stream(batches).filter(Objects::nonNull).forEach(this::decidePayments);
-  }
-
-  private void rejectPackets(List<PacketTask> tasks, PacketCheck[] checks, KnownDocuments known) {
-    List<PacketTask> rejected = new ArrayList<>();
-    List<PacketTask> unconfirmed = new ArrayList<>();
-    for (int index = 0; index < checks.length; index++) {
-      if (checks[index] instanceof Rejected rejection) {
-        PacketTask task = tasks.get(index);
-        signVerdict(task, known.keys().getSigner(), rejection.subject(), rejection.outcome(), 0);
+      PacketOpening opening = openPacket(task, known);
+      if (opening instanceof Opened payment) {
+        addPayment(batches, task, payment);
+      } else if (opening instanceof Rejected rejection) {
+        signRejection(task, known.keys(), rejection);
         (rejection.provisional() ? unconfirmed : rejected).add(task);
       }
     }
+    Arrays.stream(batches).filter(Objects::nonNull).forEach(this::requestVerdicts);
+    recordStage(Stage.OPEN_QUEUE, waitNanos);
+    recordStage(Stage.OPEN, getNowNanos() - startNanos);
     resultHandler.accept(rejected, known.keys());
     confirmDocuments(unconfirmed, known);
   }
 
-  private void decidePayments(ShardBatch batch) {
+  /** Returns null if it has deferred {@code task}. */
+  private @Nullable PacketOpening openPacket(PacketTask task, KnownDocuments known) {
+    try {
+      return crypto.openPacket(known.keys(), known.shardCount(), task.packet);
+    } catch (RuntimeException e) {
+      // Any phone chooses these bytes, so a defect in their handling must cost only that packet.
+      logger.error("Opening a packet failed", e);
+      deferTasks(List.of(task), Partition.UNOPENED);
+      return null;
+    }
+  }
+
+  /** {@code batches} has a slot for the uploads and one for the replays of each shard. */
+  private void addPayment(ShardBatch[] batches, PacketTask task, Opened payment) {
+    int shard = PacketCrypto.getShard(payment);
+    task.shard = shard;
+    PaymentSource source =
+        task.submission.hasSender() ? PaymentSource.UPLOAD : PaymentSource.REPLAY;
+    int slot = 2 * shard + (source == PaymentSource.UPLOAD ? 0 : 1);
+    if (batches[slot] == null) {
+      batches[slot] = new ShardBatch(shard, source);
+    }
+    batches[slot].tasks().add(task);
+    batches[slot].payments().add(payment);
+    if (batches[slot].tasks().size() == MAX_CALL_PAYMENTS) {
+      requestVerdicts(batches[slot]);
+      batches[slot] = null;
+    }
+  }
+
+  private void requestVerdicts(ShardBatch batch) {
     ShardClient client = cluster.getShardClient();
     if (!client.isShardAvailable(batch.shard())) {
       deferTasks(batch.tasks(), new Partition(batch.shard()));
       return;
     }
-    short signingKeyId = (short) cluster.getKeys().getSigner().keyId();
-    ByteBuffer body = ByteBuffer.allocate(batch.payments().size() * Decision.PAYMENT_LENGTH);
-    for (Verified payment : batch.payments()) {
-      body.put(payment.signedPayment()).putShort(signingKeyId);
+    OnlineKeys keys = cluster.getKeys();
+    ByteBuffer body = ByteBuffer.allocate(batch.payments().size() * VerdictRequest.RECORD_LENGTH);
+    for (Opened payment : batch.payments()) {
+      VerdictRequest.encodePayment(
+          body, payment.signedPayment(), keys.getSigner().keyId(), payment.hint());
     }
     client
-        .submitPayments(
-            batch.shard(),
-            body.array(),
-            batch.source(),
-            /* acceptsDeferred= */ true,
-            SHARD_TIMEOUT_MILLIS)
+        .requestVerdicts(
+            batch.shard(), keys.getBankId(), body.array(), batch.source(), SHARD_TIMEOUT_MILLIS)
         .whenComplete(
-            (decisions, error) -> {
+            (answers, error) -> {
               if (error == null) {
                 long responseNanos = getNowNanos();
                 workers.queueWork(
-                    (long) decisions.length * SIGNATURE_MICROS,
-                    () -> signDecisions(batch, decisions, responseNanos));
+                    estimateMicros(answers), () -> finishBatch(batch, answers, responseNanos));
               } else if (Futures.unwrapError(error) instanceof ShardUnavailableException failure
                   && failure.isOverloaded()) {
                 overloadListener.run();
@@ -168,7 +149,15 @@ record PacketProcessor(
             });
   }
 
-  private void signDecisions(ShardBatch batch, long[] decisions, long responseNanos) {
+  private static long estimateMicros(SignedDecisions answers) {
+    long micros = 0;
+    for (int index = 0; index < answers.getCount(); index++) {
+      micros += answers.getSignerId(index) == SignedDecisions.UNSIGNED ? SIGNATURE_MICROS : 1;
+    }
+    return micros;
+  }
+
+  private void finishBatch(ShardBatch batch, SignedDecisions answers, long responseNanos) {
 
     if (!cluster.hasConfirmedKeys()) {
       deferTasks(batch.tasks(), new Partition(batch.shard()));
@@ -176,33 +165,47 @@ record PacketProcessor(
     }
     KnownDocuments known = confirmer.getKnownDocuments();
     OnlineKeys keys = known.keys();
-    List<PacketTask> signed = new ArrayList<>(decisions.length);
+    List<PacketTask> finished = new ArrayList<>(answers.getCount());
     List<PacketTask> unconfirmed = new ArrayList<>();
-
-    for (int index = 0; index < decisions.length; index++) {
+    for (int index = 0; index < answers.getCount(); index++) {
       PacketTask task = batch.tasks().get(index);
-      if (decisions[index] == Decision.DEFERRED) {
+      long decision = answers.getDecision(index);
+      boolean hasKey = true;
+      if (decision == Decision.DEFERRED) {
         task.verdict = PacketTask.DEFERRED;
-        signed.add(task);
-        continue;
+      } else if (decision == SignedDecisions.REFUSED) {
+        task.awaitedPartition = Partition.UNOPENED;
+      } else if (decision == SignedDecisions.INVALID_SIGNATURE) {
+        signRejection(task, keys, PacketVerifier.rejectForged(task.packet, 0, task.packet.length));
+      } else {
+        task.verdict = encodeVerdict(answers, index, batch.payments().get(index).paymentId(), keys);
+        hasKey = task.verdict != null;
       }
-      Decision decision = Decision.unpack(decisions[index]);
-      BankSigner signer =
-          decision.isRecorded() ? keys.findSigner(decision.signingKeyId()) : keys.getSigner();
-      // Without a signer, another gateway has proposed the payment under a newer key ring.
-      if (signer != null) {
-        signVerdict(
-            task,
-            signer,
-            batch.payments().get(index).paymentId(),
-            decision.outcome(),
-            decision.decidedAtMillis());
-      }
-      (signer == null ? unconfirmed : signed).add(task);
+      (hasKey ? finished : unconfirmed).add(task);
     }
-    recordStage(Stage.SIGN, getNowNanos() - responseNanos);
-    resultHandler.accept(signed, keys);
+    recordStage(Stage.ANSWER, getNowNanos() - responseNanos);
+    resultHandler.accept(finished, keys);
     confirmDocuments(unconfirmed, known);
+  }
+
+  /**
+   * Uses the node's signature only if it is under the key that {@code keys} prescribe, so a node
+   * with an older key ring, or with none, changes no verdict. Returns null if another gateway has
+   * proposed the payment under a newer ring.
+   */
+  private byte @Nullable [] encodeVerdict(
+      SignedDecisions answers, int index, PaymentId paymentId, OnlineKeys keys) {
+    Decision decision = Decision.unpack(answers.getDecision(index));
+    BankSigner signer =
+        decision.isRecorded() ? keys.findSigner(decision.signingKeyId()) : keys.getSigner();
+    if (signer == null) {
+      return null;
+    }
+    if (signer.keyId() != answers.getSignerId(index)) {
+      return signVerdict(signer, paymentId, decision.outcome(), decision.decidedAtMillis());
+    }
+    metrics.countVerdict(decision.outcome());
+    return answers.getVerdict(index, paymentId).encode();
   }
 
   /**
@@ -229,14 +232,16 @@ record PacketProcessor(
             });
   }
 
-  private void signVerdict(
-      PacketTask task,
-      BankSigner signer,
-      VerdictSubject subject,
-      Outcome outcome,
-      long decidedAtMillis) {
-    task.verdict = crypto.signVerdict(signer, subject, outcome, decidedAtMillis);
+  private void signRejection(PacketTask task, OnlineKeys keys, Rejected rejection) {
+    task.shard = -1;
+    task.verdict = signVerdict(keys.getSigner(), rejection.subject(), rejection.outcome(), 0);
+  }
+
+  private byte[] signVerdict(
+      BankSigner signer, VerdictSubject subject, Outcome outcome, long decidedAtMillis) {
     metrics.countVerdict(outcome);
+    metrics.countSignature();
+    return crypto.signVerdict(signer, subject, outcome, decidedAtMillis);
   }
 
   private void deferTasks(List<PacketTask> tasks, Partition awaitedPartition) {

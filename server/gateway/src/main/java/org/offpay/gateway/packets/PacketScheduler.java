@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.offpay.crypto.Workers;
 import org.offpay.crypto.keyring.OnlineKeys;
 import org.offpay.gateway.packets.PacketMetrics.Handling;
 import org.offpay.gateway.spool.Partition;
@@ -27,7 +28,7 @@ final class PacketScheduler {
   private final Cluster cluster;
   private final Scheduler scheduler;
   private final Workers workers;
-  private final PacketCrypto crypto;
+
   private final VerdictTable cache;
   private final PacketMetrics metrics;
   private final PacketProcessor processor;
@@ -39,7 +40,7 @@ final class PacketScheduler {
   private boolean isFlushScheduled;
   private boolean isFlushing;
 
-  /** The recently replayed packets that failed their verification, less the others. */
+  /** The recently replayed packets that were rejected, less the others. */
   private int junkSurplus;
 
   /** {@code overloadListener} runs when the workers or a shard lack the capacity for an upload. */
@@ -53,7 +54,7 @@ final class PacketScheduler {
       Runnable overloadListener) {
     this.cluster = cluster;
     this.workers = workers;
-    this.crypto = crypto;
+
     this.cache = cache;
     this.metrics = metrics;
 
@@ -124,7 +125,7 @@ final class PacketScheduler {
     return startedTasks.size();
   }
 
-  /** Returns the estimated time in which all threads would verify the queued packets. */
+  /** Returns the estimated time in which all threads would open the queued packets. */
   synchronized double getBacklogSeconds() {
     return queue.getQueuedMicros() / 1e6 / workers.getThreadCount();
   }
@@ -136,7 +137,7 @@ final class PacketScheduler {
 
   private synchronized void queueTasks(Queue<PacketTask> tasks, long nowNanos) {
     tasks.removeIf(task -> joinTask(startedTasks.get(task.key), task));
-    queue.addTasks(tasks, crypto.getPreferredBatchSize(), nowNanos);
+    queue.addTasks(tasks, nowNanos);
     startDueBatches();
   }
 
@@ -179,7 +180,7 @@ final class PacketScheduler {
     List<PacketTask> batch = new ArrayList<>(taken.size());
     List<PacketTask> cached = new ArrayList<>();
     for (PacketTask task : taken) {
-      // A packet that is spooled while in progress is queued twice, and needs one verification.
+      // A packet that is spooled while in progress is queued twice, and is opened once.
       task.verdict =
           task.submission.isSpooled ? cache.findVerdict(task.key, generation, nowNanos) : null;
       if (task.verdict != null) {

@@ -26,7 +26,7 @@ final class PacketTask {
 
   Partition awaitedPartition = Partition.UNOPENED;
 
-  /** The payer's shard once the packet is verified, or -1. */
+  /** The payer's shard once the packet is opened, or -1, also for a rejected packet. */
   volatile int shard = -1;
 
   PacketTask(Submission submission, int index, PacketKey key) {

@@ -22,8 +22,7 @@ import org.offpay.protocol.crypto.SignatureWithHint;
 
 /**
  * Verifies the signatures of wallets' requests. On a busy gateway their ledger reads wait for the
- * next dispatch anyway, so they join the next batch of packets, or else form a batch of their own
- * just before that dispatch. Thread-safe.
+ * next dispatch anyway, so they form a batch just before that dispatch. Thread-safe.
  */
 public final class RequestVerifier implements AutoCloseable {
   /** Beyond this, a caller verifies on its own thread, which slows its reading, or is refused. */
@@ -31,12 +30,6 @@ public final class RequestVerifier implements AutoCloseable {
 
   /** This many are verified at once, so that the last batch takes less than the lead. */
   static final int FULL_BATCH_SIZE = 96;
-
-  /** A smaller batch may be left to the library. */
-  static final int MIN_JOINED_BATCH_SIZE = 16;
-
-  /** Anyone can send bad signatures, so after one no request joins packets for this long. */
-  static final long SUSPENSION_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private static final long DISPATCH_LEAD_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
@@ -47,19 +40,17 @@ public final class RequestVerifier implements AutoCloseable {
       CompletableFuture<Boolean> result) {}
 
   private final CryptoProvider library = NativeCryptoProvider.INSTANCE;
-  private final SignatureBatch ownBatch;
+  private final SignatureBatch batch;
   private final LongUnaryOperator batchingDelayNanos;
   private final LongSupplier nanoClock;
   private final ScheduledExecutorService executor;
-  private volatile long suspensionEndNanos;
 
   // Guarded by this.
   private List<Check> queuedChecks = new ArrayList<>();
   private long queueDeadlineNanos;
 
   /**
-   * Creates a verifier that runs its own batches, and completes queued checks, on the one thread of
-   * {@code executor}.
+   * Creates a verifier that runs its batches on the one thread of {@code executor}.
    *
    * @param batchingDelayNanos as {@link ShardClient#getBatchingDelayNanos}
    */
@@ -71,8 +62,7 @@ public final class RequestVerifier implements AutoCloseable {
     this.batchingDelayNanos = batchingDelayNanos;
     this.nanoClock = nanoClock;
     this.executor = executor;
-    ownBatch = batchVerifier.createIsolatedBatch();
-    suspensionEndNanos = nanoClock.getAsLong();
+    batch = batchVerifier.createBatch();
   }
 
   /**
@@ -94,7 +84,7 @@ public final class RequestVerifier implements AutoCloseable {
   public CompletableFuture<Boolean> verifySignature(
       byte[] publicKey, byte[] message, SignatureWithHint signed) {
     Check check = new Check(publicKey, message, signed, new CompletableFuture<>());
-    long delayNanos = computeDelayNanos(signed, /* waitsForPackets= */ false);
+    long delayNanos = computeDelayNanos(signed);
     if (delayNanos == 0 || !queueCheck(check, delayNanos)) {
       check.result().complete(library.verifyP256(publicKey, message, signed.signature()));
     }
@@ -104,14 +94,11 @@ public final class RequestVerifier implements AutoCloseable {
   /**
    * As {@link #verifySignature}, but never on the calling thread, which may read the datagrams of
    * all phones. Fails with {@code OVERLOADED} if the queue is full.
-   *
-   * @param waitsForPackets the request may miss a dispatch to join the next batch, as its packets
-   *     do
    */
   public CompletableFuture<Boolean> queueSignature(
-      byte[] publicKey, byte[] message, SignatureWithHint signed, boolean waitsForPackets) {
+      byte[] publicKey, byte[] message, SignatureWithHint signed) {
     Check check = new Check(publicKey, message, signed, new CompletableFuture<>());
-    return queueCheck(check, computeDelayNanos(signed, waitsForPackets))
+    return queueCheck(check, computeDelayNanos(signed))
         ? check.result()
         : CompletableFuture.failedFuture(
             new ApiException(ErrorCode.OVERLOADED, "too many signatures await verification"));
@@ -122,28 +109,10 @@ public final class RequestVerifier implements AutoCloseable {
     executor.shutdown();
   }
 
-  /** Verifies a batch of packets on the calling thread, with the queued checks appended. */
-  void verifyPacketBatch(SignatureBatch batch) {
-    int packetCount = batch.size();
-    boolean canJoin = nanoClock.getAsLong() - suspensionEndNanos >= 0;
-    verifyChecks(
-        batch,
-        canJoin
-            ? takeQueuedChecks(MIN_JOINED_BATCH_SIZE - packetCount, FULL_BATCH_SIZE)
-            : List.of());
-    for (int index = packetCount; index < batch.size(); index++) {
-      if (!batch.isAcceptedByEquation(index)) {
-        suspensionEndNanos = nanoClock.getAsLong() + SUSPENSION_NANOS;
-      }
-    }
-  }
-
-  private long computeDelayNanos(SignatureWithHint signed, boolean waitsForPackets) {
-    long leadNanos = waitsForPackets ? PacketScheduler.BATCH_LEAD_NANOS : 0;
-    long delayNanos = batchingDelayNanos.applyAsLong(leadNanos);
-    return signed.hint() == ParityHint.UNKNOWN || delayNanos == 0
+  private long computeDelayNanos(SignatureWithHint signed) {
+    return signed.hint() == ParityHint.UNKNOWN
         ? 0
-        : Math.max(0, delayNanos + leadNanos - DISPATCH_LEAD_NANOS);
+        : Math.max(0, batchingDelayNanos.applyAsLong(0) - DISPATCH_LEAD_NANOS);
   }
 
   private synchronized boolean queueCheck(Check check, long delayNanos) {
@@ -163,28 +132,21 @@ public final class RequestVerifier implements AutoCloseable {
     return true;
   }
 
-  /** Returns all queued checks, or none if their number is outside the bounds. */
-  private synchronized List<Check> takeQueuedChecks(int minCount, int maxCount) {
-    List<Check> checks = queuedChecks;
-    if (checks.isEmpty() || checks.size() < minCount || checks.size() > maxCount) {
-      return List.of();
-    }
-    queuedChecks = new ArrayList<>();
-    return checks;
-  }
-
-  /** If a batch of packets took {@code check}, the checks queued since have their own timer. */
+  /** If an earlier batch took {@code check}, the checks queued since have their own timer. */
   private void verifyIfQueued(Check check) {
     List<Check> checks;
     synchronized (this) {
-      checks = queuedChecks.contains(check) ? takeQueuedChecks(1, MAX_QUEUED_COUNT) : List.of();
+      if (!queuedChecks.contains(check)) {
+        return;
+      }
+      checks = queuedChecks;
+      queuedChecks = new ArrayList<>();
     }
-    ownBatch.clear();
-    verifyChecks(ownBatch, checks);
+    verifyChecks(checks);
   }
 
-  private void verifyChecks(SignatureBatch batch, List<Check> checks) {
-    int index = batch.size();
+  private void verifyChecks(List<Check> checks) {
+    batch.clear();
     for (Check check : checks) {
       batch.add(
           check.publicKey(), check.message(), check.signed().signature(), check.signed().hint());
@@ -195,14 +157,8 @@ public final class RequestVerifier implements AutoCloseable {
       checks.forEach(check -> check.result().completeExceptionally(e));
       throw e;
     }
-    List<Runnable> completions = new ArrayList<>();
-    for (Check check : checks) {
-      boolean isValid = batch.isValid(index++);
-      completions.add(() -> check.result().complete(isValid));
-    }
-    if (!completions.isEmpty()) {
-      // The requests' handlers must not delay packets.
-      executor.execute(() -> completions.forEach(Runnable::run));
+    for (int index = 0; index < checks.size(); index++) {
+      checks.get(index).result().complete(batch.isValid(index));
     }
   }
 }

@@ -22,13 +22,14 @@ final class VerificationQueue {
   /** Covers the request of a typical phone. */
   private static final int TURN_MICROS = BATCH_MICROS / 8;
 
-  private static final int LIBRARY_PACKET_MICROS = 80;
+  private static final int TICKET_PACKET_MICROS = 10;
+  private static final int HPKE_PACKET_MICROS = 80;
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** The queued packets of one submission. */
-  private record Flow(Queue<PacketTask> tasks, long queuedAtNanos, int ticketMicros) {
+  private record Flow(Queue<PacketTask> tasks, long queuedAtNanos) {
     int estimateMicros(PacketTask task) {
-      return task.hasTicket() ? ticketMicros : LIBRARY_PACKET_MICROS;
+      return task.hasTicket() ? TICKET_PACKET_MICROS : HPKE_PACKET_MICROS;
     }
 
     long estimateMicros() {
@@ -56,11 +57,10 @@ final class VerificationQueue {
     timeout = new QueueTimeout(nowNanos);
   }
 
-  /** Takes over {@code tasks}, of one submission. A full batch has {@code batchSize} tickets. */
-  void addTasks(Queue<PacketTask> tasks, int batchSize, long nowNanos) {
+  /** Takes over {@code tasks}, of one submission. */
+  void addTasks(Queue<PacketTask> tasks, long nowNanos) {
     if (!tasks.isEmpty()) {
-      Flow flow =
-          new Flow(tasks, nowNanos, Math.min(LIBRARY_PACKET_MICROS, BATCH_MICROS / batchSize));
+      Flow flow = new Flow(tasks, nowNanos);
       queuedMicros += flow.estimateMicros();
       (tasks.element().submission.hasSender() ? firstTurns : replays).add(flow);
     }

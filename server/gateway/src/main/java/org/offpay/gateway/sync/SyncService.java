@@ -116,8 +116,7 @@ public final class SyncService {
     byte[] key = section.claims().key().toBytes();
     byte[] message = section.claims().bindMessage(getKeys().getBankId(), token, holdings);
     var signed = new SignatureWithHint(section.signature().toBytes(), section.hint());
-    CompletableFuture<Boolean> signatureCheck =
-        verifier.queueSignature(key, message, signed, /* waitsForPackets= */ !upload.isDone());
+    CompletableFuture<Boolean> signatureCheck = verifier.queueSignature(key, message, signed);
     SectionReader reader = new SectionReader(bank, section, signatureCheck);
     CompletableFuture<SectionAnswer> reads =
         bank.policies()

@@ -16,6 +16,7 @@ import org.offpay.cluster.config.Address;
 import org.offpay.cluster.monitoring.MonitoringServer;
 import org.offpay.cluster.tls.Identity;
 import org.offpay.cluster.tls.TlsCredentials;
+import org.offpay.crypto.CryptoWorkers;
 import org.offpay.crypto.NativeCryptoProvider;
 import org.offpay.crypto.batch.BatchVerifier;
 import org.offpay.crypto.keyring.KeyRingDocument;
@@ -24,7 +25,6 @@ import org.offpay.gateway.budget.ByteBudget;
 import org.offpay.gateway.http.Listeners;
 import org.offpay.gateway.http.Route;
 import org.offpay.gateway.http.UploadHandler;
-import org.offpay.gateway.packets.CryptoWorkers;
 import org.offpay.gateway.packets.LedgerCluster;
 import org.offpay.gateway.packets.PacketCrypto;
 import org.offpay.gateway.packets.PacketPipeline;
@@ -52,7 +52,6 @@ import org.offpay.transport.Transport;
 public record GatewayWarmUp(
     Listeners listeners,
     CryptoWorkers workers,
-    PacketCrypto crypto,
     BatchVerifier batchVerifier,
     Path credentialsDirectory,
     Identity identity,
@@ -85,7 +84,7 @@ public record GatewayWarmUp(
             new PacketPipeline(
                 new LedgerCluster(ledger, watchKeys(ledger, keys)),
                 workers,
-                crypto,
+                PacketCrypto.REAL,
                 spool,
                 (partition, packets) -> CompletableFuture.completedFuture(false),
                 ByteBudget.createForHeap(),

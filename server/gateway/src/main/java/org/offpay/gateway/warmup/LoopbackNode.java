@@ -1,7 +1,6 @@
 package org.offpay.gateway.warmup;
 
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -30,8 +29,12 @@ import org.offpay.ledger.api.query.ShardState;
 import org.offpay.ledger.api.query.WalletState;
 import org.offpay.ledgerclient.shard.NodeStatus;
 import org.offpay.ledgerclient.shard.ShardHandler;
+import org.offpay.ledgerclient.shard.SignedDecisions;
+import org.offpay.ledgerclient.shard.VerdictRequest;
 import org.offpay.protocol.Outcome;
-import org.offpay.protocol.PaymentLayout;
+import org.offpay.protocol.PaymentId;
+import org.offpay.protocol.Signature;
+import org.offpay.protocol.Verdict;
 import org.offpay.protocol.WalletKey;
 
 /** Stands in for every shard during warm-up: it settles any payment and knows one wallet. */
@@ -50,15 +53,34 @@ record LoopbackNode(WalletKey walletKey) implements ShardHandler {
   }
 
   @Override
-  public CompletableFuture<long[]> decidePayments(int shard, ByteBuffer payments) {
-    long[] decisions = new long[payments.remaining() / Decision.PAYMENT_LENGTH];
-    int signingKeyId = payments.getShort(payments.position() + PaymentLayout.SIGNED_LENGTH);
-    Arrays.fill(decisions, Decision.pack(Outcome.SETTLED, signingKeyId, 1));
-    // A branch that was never taken is compiled as a trap, which the first rejection would hit.
-    if (decisions.length % 8 == 0) {
-      decisions[0] = Decision.pack(decisions.length % 16 == 0 ? Outcome.EXPIRED : Outcome.FORGED);
+  public CompletableFuture<SignedDecisions> answerPayments(int shard, VerdictRequest request) {
+    SignedDecisions answers = SignedDecisions.allocate(request.getCount());
+    int signingKeyId = request.getSigningKeyId(0);
+    Verdict receipt =
+        new Verdict(
+            new PaymentId(new byte[PaymentId.LENGTH]),
+            Outcome.SETTLED,
+            1,
+            signingKeyId,
+            new Signature(new byte[Signature.LENGTH]));
+    for (int index = 0; index < request.getCount(); index++) {
+      answers.setDecision(index, Decision.pack(Outcome.SETTLED, signingKeyId, 1));
+      answers.setSignature(index, receipt);
     }
-    return CompletableFuture.completedFuture(decisions);
+    // A branch that was never taken is compiled as a trap, which the first rejection would hit.
+    if (request.getCount() % 8 == 0) {
+      answers.setDecision(
+          0,
+          request.getCount() % 16 == 0
+              ? Decision.pack(Outcome.EXPIRED)
+              : SignedDecisions.INVALID_SIGNATURE);
+    }
+    return CompletableFuture.completedFuture(answers);
+  }
+
+  @Override
+  public CompletableFuture<long[]> decidePayments(int shard, ByteBuffer payments) {
+    throw new UnsupportedOperationException("a gateway sends only unverified payments");
   }
 
   @Override

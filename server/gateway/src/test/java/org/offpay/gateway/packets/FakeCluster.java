@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -12,9 +13,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.offpay.cluster.config.Address;
 import org.offpay.cluster.config.Topology;
 import org.offpay.crypto.NativeCryptoProvider;
@@ -31,16 +34,22 @@ import org.offpay.ledger.api.Decision;
 import org.offpay.ledger.api.ShardCodec;
 import org.offpay.ledger.api.query.ReadEntryFormat;
 import org.offpay.ledgerclient.shard.ShardClient;
+import org.offpay.ledgerclient.shard.SignedDecisions;
+import org.offpay.protocol.BankSigner;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.PaymentLayout;
+import org.offpay.protocol.crypto.ParityHint;
+import org.offpay.protocol.upload.PacketOpening.Opened;
 import org.offpay.transport.Futures;
 import org.offpay.transport.NodeCaller;
 import org.offpay.transport.RpcException;
 import org.offpay.transport.Scheduler;
 import org.offpay.transport.Service;
 
-/** Shards that settle every payment once, and a key ring that a gateway may not have seen yet. */
+/**
+ * Shards that settle every valid payment once, and a key ring that a gateway may not have seen yet.
+ */
 public final class FakeCluster implements Cluster, NodeCaller {
   private static final Scheduler SCHEDULER =
       Scheduler.of(CriticalThreads.createScheduler("fake-cluster"));
@@ -53,6 +62,12 @@ public final class FakeCluster implements Cluster, NodeCaller {
 
   /** Old copies for whose lookup the shard has no time. */
   final Set<PaymentId> deferredPayments = ConcurrentHashMap.newKeySet();
+
+  /** Payments that the shard has no capacity to verify. */
+  final Set<PaymentId> refusedPayments = ConcurrentHashMap.newKeySet();
+
+  /** The keys with which the shards sign, if any. */
+  volatile Supplier<@Nullable OnlineKeys> nodeKeySource;
 
   /** Decisions are returned only once this has completed. */
   public volatile CompletableFuture<Void> commitGate = CompletableFuture.completedFuture(null);
@@ -78,8 +93,10 @@ public final class FakeCluster implements Cluster, NodeCaller {
     gatewayDirectory = directory.resolve("gateway");
     currentKeys =
         openRing(
-            KeyFiles.initializeBank(directory.resolve("offline"), Map.of(0, gatewayDirectory), 0));
+            KeyFiles.initializeBank(
+                directory.resolve("offline"), Map.of("gateway-0", gatewayDirectory), 0));
     knownKeys = currentKeys;
+    nodeKeySource = () -> currentKeys;
     offlineKeys = KeyFiles.readOfflineKeys(directory.resolve("offline"));
   }
 
@@ -170,12 +187,43 @@ public final class FakeCluster implements Cluster, NodeCaller {
     if (saturatedShards.contains(shard)) {
       throw new RpcException(RpcException.Reason.OVERLOADED, "the queue is full");
     }
-    byte[] response = ShardFrames.encodeDecisions(body, offset -> decidePayment(body, offset));
+    SignedDecisions answers =
+        ShardFrames.decidePayments(body, offset -> decidePayment(body, offset));
+    int[] offsets = ShardFrames.listOffsets(body);
+    for (int index = 0; index < offsets.length; index++) {
+      signAnswer(answers, index, PaymentId.compute(body, offsets[index]));
+    }
+    byte[] response = ShardFrames.encodeAnswers(answers);
     return commitGate.thenApply(unused -> response);
+  }
+
+  private void signAnswer(SignedDecisions answers, int index, PaymentId paymentId) {
+    Long packed = decisions.get(paymentId);
+    OnlineKeys keys = nodeKeySource.get();
+    if (keys != null && packed != null && packed == answers.getDecision(index)) {
+      Decision decision = Decision.unpack(packed);
+      BankSigner signer = keys.findSigner(decision.signingKeyId());
+      if (signer != null) {
+        answers.setSignature(
+            index, signer.signVerdict(paymentId, decision.outcome(), decision.decidedAtMillis()));
+      }
+    }
   }
 
   private long decidePayment(byte[] payments, int offset) {
     submittedPaymentCount.incrementAndGet();
+    if (refusedPayments.contains(PaymentId.compute(payments, offset))) {
+      return SignedDecisions.REFUSED;
+    }
+    byte[] signedPayment =
+        Arrays.copyOfRange(payments, offset, offset + PaymentLayout.SIGNED_LENGTH);
+    if (!currentKeys
+        .getPacketVerifier()
+        .verifySignature(
+            new Opened(
+                PaymentId.compute(payments, offset), signedPayment, ParityHint.UNKNOWN, false))) {
+      return SignedDecisions.INVALID_SIGNATURE;
+    }
     if (deferredPayments.contains(PaymentId.compute(payments, offset))) {
       return Decision.DEFERRED;
     }

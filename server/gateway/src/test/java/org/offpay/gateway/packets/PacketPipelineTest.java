@@ -38,7 +38,7 @@ import org.offpay.protocol.Outcome;
 import org.offpay.protocol.PacketDigest;
 import org.offpay.protocol.PacketHeader;
 import org.offpay.protocol.Verdict;
-import org.offpay.protocol.upload.PacketCheck;
+import org.offpay.protocol.upload.PacketOpening;
 import org.offpay.protocol.upload.UploadResult;
 import org.offpay.transport.RpcException;
 import org.offpay.transport.Scheduler;
@@ -145,6 +145,54 @@ class PacketPipelineTest {
         .isTrue();
     cluster.deferredPayments.clear();
     assertThat(getVerdicts(packets)).allMatch(Verdict::isReceipt);
+  }
+
+  @Test
+  void uploadPackets_nodeSignsOrHasNoKeys_givesTheSameReceipts() throws IOException {
+    List<byte[]> packets = cluster.createPackets(0, 3);
+    List<Verdict> receipts = getVerdicts(packets);
+    assertThat(gateway.registry.counter("offpay.gateway.verdicts.signed").count()).isZero();
+    gateway.close();
+    gateway = new PipelineFixture(cluster, directory, MAX_PARTITION_BYTES);
+    cluster.nodeKeySource = () -> null;
+
+    assertThat(getVerdicts(packets)).isEqualTo(receipts);
+    assertThat(gateway.registry.counter("offpay.gateway.verdicts.signed").count()).isEqualTo(3);
+  }
+
+  @Test
+  void uploadPackets_nodeSignsWithARevokedKey_reissuesTheReceipt() {
+    List<byte[]> packets = cluster.createPackets(0, 1);
+    OnlineKeys outdatedKeys = cluster.getKeys();
+    cluster.nodeKeySource = () -> outdatedKeys;
+    Verdict receipt = getVerdicts(packets).get(0);
+    cluster.rotateKey(KeyKind.SIGNING);
+    cluster.editRing(editor -> editor.revokeKey(KeyKind.SIGNING, 1));
+    cluster.deliverKeys();
+
+    assertThat(getVerdicts(packets))
+        .containsExactly(
+            cluster
+                .getKeys()
+                .getSigner()
+                .signVerdict(receipt.subject(), Outcome.SETTLED, receipt.decidedAtMillis()));
+  }
+
+  @Test
+  void uploadPackets_shardRefusesToVerifyOne_answersTheOthersAndSettlesItLater() {
+    List<byte[]> packets = cluster.createPackets(0, 2);
+    cluster.refusedPayments.add(PacketHeader.tryParse(packets.get(0)).paymentId());
+
+    Answer answer = gateway.startUpload(packets, true, 60_000).join();
+
+    assertThat(answer.results().get(0)).isEqualTo(RETRY);
+    assertThat(answer.retryAfterSeconds()).isPositive();
+    assertThat(decodeVerdicts(answer.results().subList(1, 2))).allMatch(Verdict::isReceipt);
+    assertThat(gateway.pipeline.replayCopies(packets.subList(0, 1)).join())
+        .as("whether a node may delete its copy")
+        .isFalse();
+    cluster.refusedPayments.clear();
+    waitUntil(() -> cluster.decisions.size() == 2);
   }
 
   @Test
@@ -307,16 +355,11 @@ class PacketPipelineTest {
 
   private record FailingCrypto(ByteBuffer failingPacket) implements PacketCrypto {
     @Override
-    public int getPreferredBatchSize() {
-      return 1;
-    }
-
-    @Override
-    public PacketCheck[] checkPackets(OnlineKeys keys, List<byte[]> packets) {
-      if (packets.stream().map(ByteBuffer::wrap).anyMatch(failingPacket::equals)) {
+    public PacketOpening openPacket(OnlineKeys keys, int shardCount, byte[] packet) {
+      if (failingPacket.equals(ByteBuffer.wrap(packet))) {
         throw new IllegalStateException("injected defect");
       }
-      return PipelineFixture.CRYPTO.checkPackets(keys, packets);
+      return PacketCrypto.REAL.openPacket(keys, shardCount, packet);
     }
   }
 
@@ -441,14 +484,9 @@ class PacketPipelineTest {
 
   private record BlockingCrypto(CompletableFuture<Void> gate) implements PacketCrypto {
     @Override
-    public int getPreferredBatchSize() {
-      return 1;
-    }
-
-    @Override
-    public PacketCheck[] checkPackets(OnlineKeys keys, List<byte[]> packets) {
+    public PacketOpening openPacket(OnlineKeys keys, int shardCount, byte[] packet) {
       gate.join();
-      return PipelineFixture.CRYPTO.checkPackets(keys, packets);
+      return PacketCrypto.REAL.openPacket(keys, shardCount, packet);
     }
   }
 
@@ -477,7 +515,7 @@ class PacketPipelineTest {
     gateway =
         new PipelineFixture(
             cluster,
-            PipelineFixture.CRYPTO,
+            PacketCrypto.REAL,
             registry ->
                 new Spool(
                     directory.resolve("spool"),

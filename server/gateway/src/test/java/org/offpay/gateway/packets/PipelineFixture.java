@@ -12,20 +12,18 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
-import org.offpay.crypto.NativeCryptoProvider;
-import org.offpay.crypto.batch.BatchVerifier;
+import org.offpay.crypto.CryptoWorkers;
+import org.offpay.crypto.Workers;
 import org.offpay.gateway.budget.ByteBudget;
 import org.offpay.gateway.spool.Spool;
 import org.offpay.protocol.upload.UploadResult;
 
 /** A pipeline with one crypto thread and a real spool, against a {@link FakeCluster}. */
 public final class PipelineFixture implements Workers, AutoCloseable {
-  public static final PacketCrypto CRYPTO = createCrypto();
 
   public final MeterRegistry registry = new SimpleMeterRegistry();
   public final ByteBudget budget = ByteBudget.createForHeap();
@@ -38,7 +36,7 @@ public final class PipelineFixture implements Workers, AutoCloseable {
 
   public PipelineFixture(Cluster cluster, Path directory, long maxPartitionBytes)
       throws IOException {
-    this(cluster, directory, maxPartitionBytes, CRYPTO);
+    this(cluster, directory, maxPartitionBytes, PacketCrypto.REAL);
   }
 
   PipelineFixture(Cluster cluster, Path directory, long maxPartitionBytes, PacketCrypto crypto)
@@ -158,13 +156,5 @@ public final class PipelineFixture implements Workers, AutoCloseable {
     pipeline.close();
     spool.close();
     workers.close();
-  }
-
-  private static PacketCrypto createCrypto() {
-    BatchVerifier verifier = BatchVerifier.start(NativeCryptoProvider.INSTANCE);
-    return new BatchPacketCrypto(
-        verifier,
-        new RequestVerifier(
-            verifier, leadNanos -> 0, () -> 0, Executors.newSingleThreadScheduledExecutor()));
   }
 }

@@ -8,7 +8,6 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -16,7 +15,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.crypto.NativeCryptoProvider;
 import org.offpay.crypto.batch.BatchVerifier;
-import org.offpay.crypto.batch.SignatureBatch;
 import org.offpay.protocol.crypto.CryptoProvider;
 import org.offpay.protocol.crypto.ParityHint;
 import org.offpay.protocol.crypto.SecretBytes;
@@ -31,14 +29,9 @@ class RequestVerifierTest {
   private final BatchVerifier batchVerifier = BatchVerifier.start(LIBRARY);
   private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor();
   private Duration batchingDelay = Duration.ofDays(1);
-  private Duration packetBatchDelay = Duration.ofDays(1);
-  private long nowNanos;
+
   private final RequestVerifier verifier =
-      new RequestVerifier(
-          batchVerifier,
-          leadNanos -> (leadNanos == 0 ? batchingDelay : packetBatchDelay).toNanos(),
-          () -> nowNanos,
-          executor);
+      new RequestVerifier(batchVerifier, leadNanos -> batchingDelay.toNanos(), () -> 0, executor);
 
   @AfterEach
   void stopThreads() {
@@ -89,72 +82,22 @@ class RequestVerifierTest {
   }
 
   @Test
-  void verifyPacketBatch_queuedChecks_joinItAndKeepAllVerdicts() {
-    List<CompletableFuture<Boolean>> queued = verifyRequests(7);
-
-    assertThat(countJoinedChecks(RequestVerifier.MIN_JOINED_BATCH_SIZE - 8)).isZero();
-    assertThat(countJoinedChecks(RequestVerifier.MIN_JOINED_BATCH_SIZE - 7)).isEqualTo(7);
-
-    assertVerdicts(queued);
-  }
-
-  @Test
-  void verifyPacketBatch_afterBadRequest_takesNoneUntilSuspensionEnds() {
-    verifyRequests(1);
-    assertThat(countJoinedChecks(20)).isEqualTo(1);
-    List<CompletableFuture<Boolean>> queued = verifyRequests(3);
-
-    nowNanos += RequestVerifier.SUSPENSION_NANOS - 1;
-    assertThat(countJoinedChecks(20)).isZero();
-    nowNanos++;
-    assertThat(countJoinedChecks(20)).isEqualTo(3);
-
-    assertVerdicts(queued);
-  }
-
-  @Test
-  void verifyPacketBatch_floodOfRequests_takesNone() {
-    CompletableFuture<Void> resume = new CompletableFuture<>();
-    executor.execute(resume::join);
-    List<CompletableFuture<Boolean>> queued = verifyRequests(RequestVerifier.FULL_BATCH_SIZE + 1);
-
-    assertThat(countJoinedChecks(20)).isZero();
-    resume.complete(null);
-    assertVerdicts(queued);
-  }
-
-  /** The first check's timer fires after its batch, and must not take the second check. */
-  @Test
-  void queueSignature_afterPacketBatch_waitsForNextOne() throws Exception {
-    CompletableFuture<Void> resume = new CompletableFuture<>();
-    executor.execute(resume::join);
-    batchingDelay = Duration.ofMillis(4);
-    verifyRequests(1);
-    assertThat(countJoinedChecks(20)).isEqualTo(1);
-    nowNanos += RequestVerifier.SUSPENSION_NANOS;
-
-    CompletableFuture<Boolean> result = verifyWithPackets();
-    resume.complete(null);
-    executor.schedule(() -> {}, 5, TimeUnit.MILLISECONDS).get();
-
-    assertThat(countJoinedChecks(20)).isEqualTo(1);
-    assertThat(result).succeedsWithin(Duration.ofMinutes(1)).isEqualTo(true);
-  }
-
-  @Test
   void verifySignature_behindCheckWithLaterDeadline_keepsItsOwnDeadline() {
+    verifyRequest(1, ParityHint.ODD);
     batchingDelay = Duration.ofMillis(20);
-    verifyWithPackets();
 
     assertVerdicts(verifyRequests(3));
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 1})
-  void queueSignature_noPacketBatchFollows_isAnswered(int delayMillis) {
-    packetBatchDelay = Duration.ofMillis(delayMillis);
+  @ValueSource(ints = {0, 1, 5})
+  void queueSignature_anyDispatchDelay_isAnswered(int delayMillis) {
+    batchingDelay = Duration.ofMillis(delayMillis);
+    byte[] message = {1};
 
-    assertThat(verifyWithPackets()).succeedsWithin(Duration.ofMinutes(1)).isEqualTo(true);
+    assertThat(verifier.queueSignature(KEY.getPublicKey(), message, KEY.signWithHint(message)))
+        .succeedsWithin(Duration.ofMinutes(1))
+        .isEqualTo(true);
   }
 
   @Test
@@ -165,8 +108,7 @@ class RequestVerifierTest {
     var signed = new SignatureWithHint(KEY.sign(new byte[1]), ParityHint.UNKNOWN);
     List<CompletableFuture<Boolean>> results =
         IntStream.rangeClosed(0, RequestVerifier.MAX_QUEUED_COUNT)
-            .mapToObj(
-                unused -> verifier.queueSignature(KEY.getPublicKey(), new byte[0], signed, false))
+            .mapToObj(unused -> verifier.queueSignature(KEY.getPublicKey(), new byte[0], signed))
             .toList();
     List<CompletableFuture<Boolean>> queued = results.subList(0, RequestVerifier.MAX_QUEUED_COUNT);
 
@@ -175,25 +117,6 @@ class RequestVerifierTest {
     resume.complete(null);
     queued.forEach(
         result -> assertThat(result).succeedsWithin(Duration.ofMinutes(1)).isEqualTo(false));
-  }
-
-  private CompletableFuture<Boolean> verifyWithPackets() {
-    byte[] message = {1};
-    return verifier.queueSignature(KEY.getPublicKey(), message, KEY.signWithHint(message), true);
-  }
-
-  /** Verifies a batch of packets, of which the second is forged. */
-  private int countJoinedChecks(int packetCount) {
-    SignatureBatch batch = batchVerifier.createBatch();
-    SignatureWithHint signed = KEY.signWithHint(new byte[0]);
-    for (int index = 0; index < packetCount; index++) {
-      byte[] message = new byte[index == 1 ? 1 : 0];
-      batch.add(KEY.getPublicKey(), message, signed.signature(), signed.hint());
-    }
-    verifier.verifyPacketBatch(batch);
-    assertThat(IntStream.range(0, packetCount).filter(index -> !batch.isValid(index)))
-        .containsExactly(1);
-    return batch.size() - packetCount;
   }
 
   /** About half of the hints are wrong. */

@@ -5,10 +5,13 @@ import io.netty.buffer.ByteBufUtil;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.IntToLongFunction;
-import org.offpay.ledger.api.Decision;
+import java.util.stream.IntStream;
 import org.offpay.ledger.api.EntryFormat;
 import org.offpay.ledger.api.Reply;
 import org.offpay.ledger.api.ShardCodec;
+import org.offpay.ledgerclient.shard.SignedDecisions;
+import org.offpay.ledgerclient.shard.VerdictRequest;
+import org.offpay.protocol.BankId;
 import org.offpay.protocol.encoding.ByteWriter;
 
 /** The node's side of the shard and payment services, for test doubles. */
@@ -30,15 +33,29 @@ public final class ShardFrames {
     return Arrays.copyOfRange(request, 3, request.length);
   }
 
-  /** Returns the response to {@code payments}; {@code decider} gets the offset of each. */
-  public static byte[] encodeDecisions(byte[] payments, IntToLongFunction decider) {
-    ByteBuffer response =
-        ByteBuffer.allocate(1 + payments.length / Decision.PAYMENT_LENGTH * Long.BYTES);
-    response.put((byte) 0);
-    for (int offset = 0; offset < payments.length; offset += Decision.PAYMENT_LENGTH) {
-      response.putLong(decider.applyAsLong(offset));
+  /** Returns the offset of each payment in the body of a request for verdicts. */
+  public static int[] listOffsets(byte[] body) {
+    return IntStream.iterate(
+            BankId.LENGTH,
+            offset -> offset < body.length,
+            offset -> offset + VerdictRequest.RECORD_LENGTH)
+        .toArray();
+  }
+
+  /**
+   * Returns unsigned answers to the payments in {@code body}; {@code decider} gets their offsets.
+   */
+  public static SignedDecisions decidePayments(byte[] body, IntToLongFunction decider) {
+    int[] offsets = listOffsets(body);
+    SignedDecisions answers = SignedDecisions.allocate(offsets.length);
+    for (int index = 0; index < offsets.length; index++) {
+      answers.setDecision(index, decider.applyAsLong(offsets[index]));
     }
-    return response.array();
+    return answers;
+  }
+
+  public static byte[] encodeAnswers(SignedDecisions answers) {
+    return new ByteWriter().writeUint8(0).writeBytes(answers.bytes()).toBytes();
   }
 
   public static byte[] encodeProbeResult() {

@@ -2,10 +2,9 @@ package org.offpay.gateway.simulation;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.List;
+import org.offpay.crypto.Workers;
 import org.offpay.crypto.keyring.OnlineKeys;
 import org.offpay.gateway.packets.PacketCrypto;
-import org.offpay.gateway.packets.Workers;
 import org.offpay.protocol.BankSigner;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.PacketHeader;
@@ -14,7 +13,9 @@ import org.offpay.protocol.PaymentLayout;
 import org.offpay.protocol.Verdict;
 import org.offpay.protocol.VerdictSubject;
 import org.offpay.protocol.WalletId;
+import org.offpay.protocol.crypto.ParityHint;
 import org.offpay.protocol.upload.PacketCheck;
+import org.offpay.protocol.upload.PacketOpening;
 import org.offpay.transport.Scheduler;
 
 /** A gateway's two cores. Work takes virtual time, and packets carry their outcome in clear. */
@@ -23,7 +24,7 @@ final class SimulatedCpu implements Workers, PacketCrypto {
   private static final int ID_OFFSET = 8;
   private static final int TIME_OFFSET = PaymentId.LENGTH;
 
-  /** What the pipeline estimates for verifying and signing one packet. */
+  /** What the pipeline estimates for opening a packet and signing its verdict. */
   private static final double ESTIMATED_PACKET_SECONDS = 20e-6;
 
   private final Scheduler scheduler;
@@ -70,16 +71,6 @@ final class SimulatedCpu implements Workers, PacketCrypto {
   }
 
   @Override
-  public int getPreferredBatchSize() {
-    return 1_024;
-  }
-
-  @Override
-  public PacketCheck[] checkPackets(OnlineKeys keys, List<byte[]> packets) {
-    return packets.stream().map(SimulatedCpu::checkPacket).toArray(PacketCheck[]::new);
-  }
-
-  @Override
   public byte[] signVerdict(
       BankSigner signer, VerdictSubject subject, Outcome outcome, long decidedAtMillis) {
     byte[] verdict = Arrays.copyOf(subject.toBytes(), Verdict.LENGTH);
@@ -87,7 +78,8 @@ final class SimulatedCpu implements Workers, PacketCrypto {
     return verdict;
   }
 
-  private static PacketCheck checkPacket(byte[] packet) {
+  @Override
+  public PacketOpening openPacket(OnlineKeys keys, int shardCount, byte[] packet) {
     PaymentId paymentId = new PaymentId(Arrays.copyOf(packet, PaymentId.LENGTH));
     byte[] payment = new byte[PaymentLayout.SIGNED_LENGTH];
     ByteBuffer.wrap(payment)
@@ -97,6 +89,6 @@ final class SimulatedCpu implements Workers, PacketCrypto {
         .putLong(PaymentLayout.SERIAL_OFFSET, getId(packet));
     return getId(packet) < 0
         ? new PacketCheck.Rejected(paymentId, Outcome.TAMPERED, false)
-        : new PacketCheck.Verified(paymentId, payment);
+        : new PacketOpening.Opened(paymentId, payment, ParityHint.EVEN, /* hasTicket= */ true);
   }
 }

@@ -95,21 +95,21 @@ final class SimulatedShard {
     }
     Runnable decision =
         () -> {
-          byte[] decisions = ShardFrames.encodeDecisions(body, offset -> decide(body, offset));
+          byte[] decisions =
+              ShardFrames.encodeAnswers(
+                  ShardFrames.decidePayments(body, offset -> decide(body, offset)));
           if (isDown) {
             response.completeExceptionally(createUnreachableError());
           } else {
             response.complete(decisions);
           }
         };
-    int paymentCount = body.length / Decision.PAYMENT_LENGTH;
-    if (IntStream.range(0, paymentCount)
-        .allMatch(
-            index ->
-                decidedAtMillisById.containsKey(getId(body, index * Decision.PAYMENT_LENGTH)))) {
+    int[] offsets = ShardFrames.listOffsets(body);
+    if (IntStream.of(offsets)
+        .allMatch(offset -> decidedAtMillisById.containsKey(getId(body, offset)))) {
       decision.run();
     } else {
-      for (int offset = 0; offset < body.length; offset += Decision.PAYMENT_LENGTH) {
+      for (int offset : offsets) {
         uncommittedPaymentCount += proposedIds.add(getId(body, offset)) ? 1 : COPY_COST;
       }
       uncommittedCalls.add(decision);

@@ -9,12 +9,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.offpay.cluster.tls.Identity;
 import org.offpay.cluster.tls.TlsCredentials;
+import org.offpay.crypto.CryptoWorkers;
 import org.offpay.crypto.NativeCryptoProvider;
 import org.offpay.crypto.batch.BatchVerifier;
 import org.offpay.gateway.budget.ByteBudget;
 import org.offpay.gateway.http.Listeners;
-import org.offpay.gateway.packets.CryptoWorkers;
-import org.offpay.gateway.packets.PipelineFixture;
 import org.offpay.testsupport.TestAuthority;
 
 class GatewayWarmUpTest {
@@ -29,13 +28,8 @@ class GatewayWarmUpTest {
             new Listeners(TlsCredentials.load(directory), 2, ByteBudget.createForHeap(), () -> 1)) {
       GatewayWarmUp warmUp =
           new GatewayWarmUp(
-              listeners,
-              workers,
-              PipelineFixture.CRYPTO,
-              batchVerifier,
-              directory,
-              identity,
-              directory.resolve("warm-up"));
+              listeners, workers, batchVerifier, directory, identity, directory.resolve("warm-up"));
+
       AtomicInteger connectionCount = new AtomicInteger();
 
       assertThat(warmUp.sendRequests(() -> connectionCount.incrementAndGet() > 400)).isPositive();

@@ -7,13 +7,13 @@ import java.util.function.Function;
 /**
  * One caller's request or payments, from submission until its answer or its timeout.
  *
- * @param flags those of the request header, which all operations of a call share
+ * @param format shared by all operations of a call
  * @param decoder consumes this operation's part of an answer
  */
 record Operation<R>(
     byte[] body,
     boolean isReplay,
-    int flags,
+    CallFormat format,
     long submittedAtNanos,
     long timeoutNanos,
     Function<ByteBuffer, R> decoder,

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.offpay.cluster.config.Address;
 import org.offpay.cluster.config.Topology;
@@ -17,6 +18,7 @@ import org.offpay.ledger.api.Decision;
 import org.offpay.ledger.api.ShardCodec;
 import org.offpay.ledger.api.ShardRequest;
 import org.offpay.ledger.api.query.ReadEntryFormat;
+import org.offpay.protocol.BankId;
 import org.offpay.transport.NodeCaller;
 import org.offpay.transport.NodeLinks;
 import org.offpay.transport.RpcException;
@@ -124,7 +126,8 @@ public final class ShardClient implements AutoCloseable {
   }
 
   /**
-   * Has {@code shard} decide payments, and returns one packed {@link Decision} for each, in order.
+   * Has {@code shard} decide verified payments, and returns one packed {@link Decision} for each,
+   * in order.
    *
    * @param payments 1 to {@link #MAX_BATCH_PAYMENTS} records of {@link Decision#PAYMENT_LENGTH}
    *     bytes. The array must not be modified unless the future has completed normally.
@@ -134,27 +137,49 @@ public final class ShardClient implements AutoCloseable {
    */
   public CompletableFuture<long[]> submitPayments(
       int shard, byte[] payments, PaymentSource source, long timeoutMillis) {
-    return submitPayments(shard, payments, source, /* acceptsDeferred= */ false, timeoutMillis);
+    return submitPayments(
+        shard, CallFormat.DECISIONS, payments, source, timeoutMillis, ShardClient::readDecisions);
   }
 
-  /** With {@code acceptsDeferred}, a result can also be {@link Decision#DEFERRED}. */
-  public CompletableFuture<long[]> submitPayments(
+  /**
+   * Like {@link #submitPayments}, but the shard also verifies the payments and signs its decisions.
+   *
+   * @param records as {@link VerdictRequest#encodePayment} writes them
+   */
+  public CompletableFuture<SignedDecisions> requestVerdicts(
+      int shard, BankId bankId, byte[] records, PaymentSource source, long timeoutMillis) {
+    return submitPayments(
+        shard,
+        CallFormat.ofVerdicts(bankId),
+        records,
+        source,
+        timeoutMillis,
+        (answer, count) -> {
+          SignedDecisions decisions = SignedDecisions.allocate(count);
+          answer.get(decisions.bytes());
+          return decisions;
+        });
+  }
+
+  private <R> CompletableFuture<R> submitPayments(
       int shard,
+      CallFormat format,
       byte[] payments,
       PaymentSource source,
-      boolean acceptsDeferred,
-      long timeoutMillis) {
+      long timeoutMillis,
+      BiFunction<ByteBuffer, Integer, R> decoder) {
     lastPaymentNanos = scheduler.getNowNanos();
-    int paymentCount = ShardMessages.validatePayments(shard, ByteBuffer.wrap(payments));
+    int paymentCount =
+        ShardMessages.validatePayments(shard, ByteBuffer.wrap(payments), format.paymentBytes());
     return submitOperation(
         shard,
         TrafficClass.PAYMENTS,
         createOperation(
             payments,
             source == PaymentSource.REPLAY,
-            acceptsDeferred ? ShardMessages.ACCEPTS_DEFERRED : 0,
+            format,
             timeoutMillis,
-            answer -> readDecisions(answer, paymentCount)));
+            answer -> decoder.apply(answer, paymentCount)));
   }
 
   /** Returns false from a timeout of payments until {@code shard} has decided those payments. */
@@ -187,7 +212,7 @@ public final class ShardClient implements AutoCloseable {
           createOperation(
               balanceQuery,
               /* isReplay= */ false,
-              /* flags= */ 0,
+              CallFormat.BALANCES,
               timeoutMillis,
               answer -> BalanceMessages.decodeReply(shard, request, answer)));
     }
@@ -197,7 +222,7 @@ public final class ShardClient implements AutoCloseable {
         createOperation(
             ShardCodec.encodeRequest(request),
             /* isReplay= */ false,
-            /* flags= */ 0,
+            CallFormat.REQUEST,
             timeoutMillis,
             answer -> ShardMessages.decodeReply(request, answer)));
   }
@@ -206,8 +231,7 @@ public final class ShardClient implements AutoCloseable {
   public <R> CompletableFuture<R> callReplica(
       int nodeId, int shard, ShardRequest<R> request, long timeoutMillis) {
     byte[] body = ShardCodec.encodeRequest(request);
-    ByteBuf message =
-        ShardMessages.allocateRequest(shard, /* flags= */ 0, body.length).writeBytes(body);
+    ByteBuf message = ShardMessages.allocateRequest(shard, body.length).writeBytes(body);
     byte[] payload = ByteBufUtil.getBytes(message);
     message.release();
     return callNode(nodeId, Service.SHARD, payload, timeoutMillis)
@@ -235,13 +259,13 @@ public final class ShardClient implements AutoCloseable {
   private <R> Operation<R> createOperation(
       byte[] body,
       boolean isReplay,
-      int flags,
+      CallFormat format,
       long timeoutMillis,
       Function<ByteBuffer, R> decoder) {
     return new Operation<>(
         body,
         isReplay,
-        flags,
+        format,
         scheduler.getNowNanos(),
         TimeUnit.MILLISECONDS.toNanos(timeoutMillis),
         decoder,

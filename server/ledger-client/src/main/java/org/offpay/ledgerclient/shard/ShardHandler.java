@@ -15,8 +15,11 @@ import org.offpay.transport.Futures;
  * the client retry.
  */
 public interface ShardHandler {
+  /** Verifies, decides and signs payments whose payers all belong to {@code shard}. */
+  CompletableFuture<SignedDecisions> answerPayments(int shard, VerdictRequest request);
+
   /**
-   * Decides a batch of payments whose payers all belong to {@code shard}.
+   * Decides a batch of verified payments whose payers all belong to {@code shard}.
    *
    * @param payments from position to limit, 1 to {@link ShardClient#MAX_BATCH_PAYMENTS} records of
    *     {@code Decision.PAYMENT_LENGTH} bytes. It is a view of the network buffer, valid only until

@@ -16,14 +16,8 @@ import org.offpay.protocol.WalletId;
 final class ShardMessages {
   static final int REQUEST_HEADER_BYTES = 3;
 
-  /** The flag of a call whose payments may be answered with {@link Decision#DEFERRED}. */
-  static final int ACCEPTS_DEFERRED = 4;
-
-  /**
-   * The same from a gateway of release 0.7.0. Nodes of that release answer it with a further
-   * result, for late payments, so later gateways do not set it.
-   */
-  static final int LEGACY_ACCEPTS_DEFERRED = 2;
+  /** Set by a gateway of release 0.7.0, whose payments may get {@link Decision#DEFERRED}. */
+  static final int ACCEPTS_DEFERRED = 2;
 
   private static final byte ANSWER = 0;
   private static final byte NOT_LEADER = 1;
@@ -31,11 +25,11 @@ final class ShardMessages {
   private ShardMessages() {}
 
   /** Returns a request with its header written and capacity for {@code bodyBytes}. */
-  static ByteBuf allocateRequest(int shard, int flags, int bodyBytes) {
+  static ByteBuf allocateRequest(int shard, int bodyBytes) {
     return ByteBufAllocator.DEFAULT
         .directBuffer(REQUEST_HEADER_BYTES + bodyBytes)
         .writeShort(shard)
-        .writeByte(flags);
+        .writeByte(0);
   }
 
   /** Returns a response with its header written and capacity for exactly {@code bodyBytes}. */
@@ -70,18 +64,17 @@ final class ShardMessages {
   /**
    * Checks a batch and returns its payment count. A misrouted payment would be decided as forged.
    */
-  static int validatePayments(int shard, ByteBuffer payments) {
-    int paymentCount = payments.remaining() / Decision.PAYMENT_LENGTH;
-    if (payments.remaining() % Decision.PAYMENT_LENGTH != 0
+  static int validatePayments(int shard, ByteBuffer payments, int recordLength) {
+    int paymentCount = payments.remaining() / recordLength;
+    if (payments.remaining() % recordLength != 0
         || paymentCount < 1
         || paymentCount > ShardClient.MAX_BATCH_PAYMENTS) {
       throw new IllegalArgumentException(
           "a batch must hold 1 to %d payments of %d bytes, got %d bytes"
-              .formatted(
-                  ShardClient.MAX_BATCH_PAYMENTS, Decision.PAYMENT_LENGTH, payments.remaining()));
+              .formatted(ShardClient.MAX_BATCH_PAYMENTS, recordLength, payments.remaining()));
     }
     for (int index = 0; index < paymentCount; index++) {
-      int offset = payments.position() + index * Decision.PAYMENT_LENGTH;
+      int offset = payments.position() + index * recordLength;
       int payerShard = WalletId.getShard(payments.getLong(offset + PaymentLayout.PAYER_OFFSET));
       if (payerShard != shard) {
         throw new IllegalArgumentException(

@@ -12,12 +12,10 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.offpay.cluster.monitoring.StageTimers;
 import org.offpay.cluster.monitoring.StageTimers.Stage;
-import org.offpay.ledger.api.Decision;
 import org.offpay.transport.Futures;
 import org.offpay.transport.NodeCaller;
 import org.offpay.transport.RpcException;
 import org.offpay.transport.RpcException.Reason;
-import org.offpay.transport.Service;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,6 +42,14 @@ final class ShardQueue {
     int bodyBytes;
     int chargedBytes;
     int inFlightBytesAtStart;
+
+    CallFormat getFormat() {
+      return operations.get(0).format();
+    }
+
+    int countPayments() {
+      return bodyBytes / getFormat().paymentBytes();
+    }
   }
 
   private final int shard;
@@ -136,9 +142,7 @@ final class ShardQueue {
         && leader.getBackoffNanos(dispatcher.getNowNanos()) == 0) {
       Call call = sendCall();
       sentCount +=
-          trafficClass == TrafficClass.PAYMENTS
-              ? call.bodyBytes / Decision.PAYMENT_LENGTH
-              : call.operations.size();
+          trafficClass == TrafficClass.PAYMENTS ? call.countPayments() : call.operations.size();
     }
     shedOperations();
     return sentCount;
@@ -175,15 +179,17 @@ final class ShardQueue {
         next ->
             call.operations.isEmpty()
                 || (next.body().length <= maxBytes - call.bodyBytes
-                    && next.flags() == call.operations.get(0).flags());
+                    && next.format().equals(call.getFormat()));
     for (Operation<?> next; (next = unsent.pollNext(fitsCall, isOverloaded)) != null; ) {
       call.operations.add(next);
       call.bodyBytes += next.body().length;
       call.chargedBytes += next.getChargedBytes();
       timeoutNanos = Math.max(timeoutNanos, next.timeoutNanos());
     }
+    ByteBuffer prefix = call.getFormat().prefix().duplicate();
     ByteBuf request =
-        ShardMessages.allocateRequest(shard, call.operations.get(0).flags(), call.bodyBytes);
+        ShardMessages.allocateRequest(shard, prefix.remaining() + call.bodyBytes)
+            .writeBytes(prefix);
     call.operations.forEach(operation -> request.writeBytes(operation.body()));
     calls.add(call);
     inFlightBytes += call.chargedBytes;
@@ -192,7 +198,7 @@ final class ShardQueue {
     links
         .call(
             call.nodeId,
-            trafficClass.service,
+            call.getFormat().service(),
             request,
             2 * TimeUnit.NANOSECONDS.toMillis(timeoutNanos))
         .thenApply(response -> readAnswer(call, response))
@@ -202,11 +208,16 @@ final class ShardQueue {
 
   private ByteBuffer readAnswer(Call call, byte[] response) {
     ByteBuffer answer = ShardMessages.readAnswer(response);
-    int paymentCount = call.bodyBytes / Decision.PAYMENT_LENGTH;
-    if (trafficClass == TrafficClass.PAYMENTS && answer.remaining() != paymentCount * Long.BYTES) {
+
+    if (trafficClass == TrafficClass.PAYMENTS
+        && answer.remaining() != call.countPayments() * call.getFormat().answerBytes()) {
       throw new RpcException(
           Reason.FAILED,
-          "got " + answer.remaining() + " bytes of decisions for " + paymentCount + " payments");
+          "got "
+              + answer.remaining()
+              + " bytes of decisions for "
+              + call.countPayments()
+              + " payments");
     }
     return answer;
   }
@@ -243,7 +254,7 @@ final class ShardQueue {
       credit.recordResponse(call.inFlightBytesAtStart, lastResponseNanos - call.startNanos);
     }
     queuedBytes.addAndGet(-call.chargedBytes);
-    if (trafficClass.service == Service.PAYMENTS) {
+    if (trafficClass == TrafficClass.PAYMENTS) {
       StageTimers timers = dispatcher.getStageTimers();
       timers.recordStage(
           Stage.DISPATCH, call.startNanos - call.operations.get(0).submittedAtNanos());

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.offpay.cluster.tls.Identity;
 import org.offpay.ledger.api.Cbor;
+import org.offpay.ledger.api.Decision;
 import org.offpay.ledger.api.RefusalException;
 import org.offpay.ledger.api.Reply;
 import org.offpay.ledger.api.ShardCodec;
@@ -33,6 +34,9 @@ public final class ShardServer {
         Service.PAYMENTS,
         encodeLeaderHints((caller, payload) -> shardServer.handlePayments(payload)));
     server.register(
+        Service.VERDICTS,
+        encodeLeaderHints((caller, payload) -> shardServer.handleVerdictRequest(payload)));
+    server.register(
         Service.BALANCES,
         encodeLeaderHints((caller, payload) -> shardServer.handleBalanceQueries(payload, false)));
     server.register(
@@ -54,17 +58,27 @@ public final class ShardServer {
 
   private CompletableFuture<byte[]> handlePayments(ByteBuf payload) {
     boolean acceptsDeferred =
-        (payload.getByte(payload.readerIndex() + Short.BYTES)
-                & (ShardMessages.ACCEPTS_DEFERRED | ShardMessages.LEGACY_ACCEPTS_DEFERRED))
+        (payload.getByte(payload.readerIndex() + Short.BYTES) & ShardMessages.ACCEPTS_DEFERRED)
             != 0;
     int shard = payload.getUnsignedShort(payload.readerIndex());
     ByteBuffer payments = payload.skipBytes(ShardMessages.REQUEST_HEADER_BYTES).nioBuffer();
-    ShardMessages.validatePayments(shard, payments);
+    ShardMessages.validatePayments(shard, payments, Decision.PAYMENT_LENGTH);
     CompletableFuture<long[]> decisions =
         acceptsDeferred
             ? handler.decideOrDeferPayments(shard, payments)
             : handler.decidePayments(shard, payments);
     return decisions.thenApply(ShardServer::encodeDecisions);
+  }
+
+  @SuppressWarnings("ByteBufferBackingArray")
+  private CompletableFuture<byte[]> handleVerdictRequest(ByteBuf payload) {
+    int shard = payload.getUnsignedShort(payload.readerIndex());
+    ByteBuffer body = payload.skipBytes(ShardMessages.REQUEST_HEADER_BYTES).nioBuffer();
+    return handler
+        .answerPayments(shard, VerdictRequest.decode(shard, body))
+        .thenApply(
+            answers ->
+                ShardMessages.allocateAnswer(answers.bytes().length).put(answers.bytes()).array());
   }
 
   private CompletableFuture<byte[]> handleBalanceQueries(ByteBuf payload, boolean isLegacy) {

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.offpay.consensus.ReplicaUnavailableException;
@@ -53,6 +54,7 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
   /** When the latest applied entry was proposed, or null if another leader proposed it. */
   private volatile @Nullable Long timeReadAtNanos;
 
+  private volatile BooleanSupplier leadershipCondition = () -> true;
   private boolean isLeader;
   private long currentIndex;
 
@@ -196,6 +198,15 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
     isLeader = true;
     store.setArchiveCached(true);
     proposer.startTerm();
+  }
+
+  void setLeadershipCondition(BooleanSupplier condition) {
+    leadershipCondition = condition;
+  }
+
+  @Override
+  public boolean acceptsLeadership() {
+    return leadershipCondition.getAsBoolean();
   }
 
   @Override

@@ -56,10 +56,14 @@ import org.offpay.ledgerclient.shard.ReplicaRole;
 import org.offpay.ledgerclient.shard.ReplicaStatus;
 import org.offpay.ledgerclient.shard.ShardClient;
 import org.offpay.ledgerclient.shard.ShardHandler;
+import org.offpay.ledgerclient.shard.SignedDecisions;
+import org.offpay.ledgerclient.shard.VerdictRequest;
 import org.offpay.node.proposal.AdmissionLimit;
 import org.offpay.node.proposal.EntryTiming;
 import org.offpay.node.proposal.ProposedEntry;
 import org.offpay.node.proposal.Proposer;
+import org.offpay.node.verdict.VerdictResources;
+import org.offpay.node.verdict.VerdictService;
 import org.offpay.storage.StoreLimits;
 import org.offpay.storage.engine.StorageException;
 import org.offpay.transport.Futures;
@@ -106,6 +110,7 @@ public final class ShardReplica implements AutoCloseable {
   private final RepairCounters repairCounters;
   private final ReplicaBackup backup;
   private volatile List<Integer> memberIds;
+  private final VerdictService verdicts;
 
   /** Starts the replica. Its recovery and the load of its snapshot continue in the background. */
   public ShardReplica(
@@ -115,6 +120,7 @@ public final class ShardReplica implements AutoCloseable {
       RaftHost host,
       ShardClient shardClient,
       ReplicaResources resources,
+      VerdictResources verdictResources,
       TimeLowerBound timeLowerBound,
       Supplier<SetExpiryMargin> marginSource,
       StoreLimits storeLimits)
@@ -140,6 +146,13 @@ public final class ShardReplica implements AutoCloseable {
             proposer,
             timeLowerBound,
             storeLimits);
+    verdicts =
+        new VerdictService(
+            verdictResources,
+            stateMachine::getLedger,
+            payments -> screenAndDecide(payments, LOOKUP_TIMEOUT_NANOS),
+            shardClient.getStageTimers());
+    stateMachine.setLeadershipCondition(verdicts::isTableCurrent);
     try {
       group =
           host.startGroup(
@@ -150,6 +163,7 @@ public final class ShardReplica implements AutoCloseable {
                   /* isNewGroup= */ false),
               stateMachine);
     } catch (RuntimeException e) {
+      verdicts.close();
       stateMachine.close();
       throw e;
     }
@@ -174,6 +188,18 @@ public final class ShardReplica implements AutoCloseable {
         this::runPeriodicTasks, TICK_INTERVAL_MILLIS, TICK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
   }
 
+  /** See {@link ShardHandler#answerPayments}. */
+  public CompletableFuture<SignedDecisions> answerPayments(VerdictRequest request) {
+    requireCompleteHistory();
+    return serveCall(
+        paymentLimit,
+        request.payments().length,
+        () -> {
+          requireLeader();
+          return verdicts.answerPayments(request);
+        });
+  }
+
   /** See {@link ShardHandler#decidePayments}. Copies of recorded payments do not reach the log. */
   public CompletableFuture<long[]> decidePayments(ByteBuffer payments) {
     return decidePayments(payments, Long.MAX_VALUE);
@@ -190,15 +216,19 @@ public final class ShardReplica implements AutoCloseable {
         paymentLimit,
         payments.remaining(),
         () -> {
-          requireLeader();
-          long startNanos = System.nanoTime();
           byte[] copy = new byte[payments.remaining()];
           payments.get(copy);
-          return screenPayments(copy)
-              .thenCompose(
-                  screening ->
-                      decideScreenedPayments(copy, screening, startNanos, lookupTimeoutNanos));
+          return screenAndDecide(copy, lookupTimeoutNanos);
         });
+  }
+
+  private CompletableFuture<long[]> screenAndDecide(byte[] payments, long lookupTimeoutNanos) {
+    requireLeader();
+    long startNanos = System.nanoTime();
+    return screenPayments(payments)
+        .thenCompose(
+            screening ->
+                decideScreenedPayments(payments, screening, startNanos, lookupTimeoutNanos));
   }
 
   /** See {@link ShardHandler#executeRequest}. */
@@ -536,6 +566,7 @@ public final class ShardReplica implements AutoCloseable {
   @Override
   public void close() {
     scheduler.shutdown();
+    verdicts.close();
     group.close();
     proposer.close();
     stateMachine.close();

@@ -23,6 +23,7 @@ import org.offpay.node.replica.ReplicaDirectory;
 import org.offpay.node.replica.ReplicaResources;
 import org.offpay.node.replica.ShardReplica;
 import org.offpay.node.replica.TimeLowerBound;
+import org.offpay.node.verdict.VerdictResources;
 import org.offpay.protocol.Allowance;
 import org.offpay.storage.StoreLimits;
 import org.offpay.transport.NodeLinks;
@@ -33,7 +34,7 @@ import org.offpay.transport.Transport;
  * A throwaway shard whose leader and follower both run in this process. They replicate over private
  * TLS connections that accept only this node's own identity.
  */
-final class LoopbackShard implements Closeable {
+public final class LoopbackShard implements Closeable {
   private static final List<Integer> MEMBER_IDS = List.of(0, 1);
 
   /** Closed in reverse order of opening. */
@@ -41,8 +42,12 @@ final class LoopbackShard implements Closeable {
 
   private final List<ShardReplica> replicas = new ArrayList<>();
 
-  void startReplicas(
-      TlsCredentials credentials, Identity self, ReplicaResources resources, Path directory)
+  public void startReplicas(
+      TlsCredentials credentials,
+      Identity self,
+      ReplicaResources resources,
+      VerdictResources verdictResources,
+      Path directory)
       throws IOException {
     Transport transport = Transport.createLoopback(credentials, self);
     components.push(transport::close);
@@ -73,6 +78,7 @@ final class LoopbackShard implements Closeable {
               host,
               client,
               resources,
+              verdictResources,
               new TimeLowerBound(),
               () -> new SetExpiryMargin(0, Allowance.DEFAULT_EXPIRY_MARGIN_MILLIS),
               StoreLimits.DEFAULT);
@@ -82,7 +88,7 @@ final class LoopbackShard implements Closeable {
   }
 
   /** Returns the preferred leader once it leads, after which leadership stays with it. */
-  Optional<ShardReplica> findLeader() {
+  public Optional<ShardReplica> findLeader() {
     return Optional.of(replicas.get(0)).filter(replica -> replica.getGroup().isLeader());
   }
 

@@ -11,8 +11,8 @@ import org.offpay.protocol.PaymentLayout;
 import org.offpay.protocol.WalletId;
 
 /**
- * A funded wallet with one allowance, whose payments are unsigned. A shard accepts them because
- * only gateways verify signatures. For ledgers that hold no real money.
+ * A funded wallet with one allowance, whose payments are unsigned. A shard accepts them as payments
+ * that their sender has verified. For ledgers that hold no real money.
  */
 public record SyntheticPayer(WalletId wallet) {
   public static final long CEILING = 1_000_000;
@@ -28,12 +28,19 @@ public record SyntheticPayer(WalletId wallet) {
   /** The upload deadline is {@code lifetimeMillis} after the issue. */
   public IssueAllowance createAllowanceRequest(
       int serialCount, long lifetimeMillis, long retentionMillis) {
+    return createAllowanceRequest(
+        new byte[Limits.PUBLIC_KEY_LENGTH], serialCount, lifetimeMillis, retentionMillis);
+  }
+
+  /** The same for a {@link SigningPayer} with {@code payerKey}. */
+  public IssueAllowance createAllowanceRequest(
+      byte[] payerKey, int serialCount, long lifetimeMillis, long retentionMillis) {
     return new IssueAllowance(
         wallet,
         new VerifiedAuthorization(0, 1, new byte[Limits.DIGEST_LENGTH], Long.MAX_VALUE),
         new IssueAllowance.Parameters(
             new byte[Limits.ALLOWANCE_ID_LENGTH],
-            new byte[Limits.PUBLIC_KEY_LENGTH],
+            payerKey,
             CEILING,
             CEILING,
             serialCount,

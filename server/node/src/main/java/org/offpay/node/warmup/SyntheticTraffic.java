@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.offpay.crypto.keyring.OnlineKeys;
 import org.offpay.ledger.api.Decision;
 import org.offpay.ledger.api.Limits;
 import org.offpay.ledger.api.Reply;
@@ -20,27 +21,30 @@ import org.offpay.ledger.api.query.ReadSnapshotSummary;
 import org.offpay.ledger.api.query.ReadSyncState;
 import org.offpay.ledger.api.query.ReadWallet;
 import org.offpay.ledger.api.query.ScanStatement;
+import org.offpay.ledgerclient.shard.SignedDecisions;
 import org.offpay.node.replica.ShardReplica;
+import org.offpay.node.warmup.SigningPayer.HintedPayment;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.PaymentLayout;
 import org.offpay.protocol.WalletId;
+import org.offpay.protocol.crypto.SigningKey;
 import org.offpay.transport.Futures;
 
 /** Sends a shard's leader each kind of call that a storm contains, and checks the answers. */
-record SyntheticTraffic(ShardReplica leader) {
+record SyntheticTraffic(ShardReplica leader, OnlineKeys keys, SigningKey payerKey) {
   private static final int PAYERS_PER_ROUND = 128;
   private static final int BATCHED_SERIAL_COUNT = 8;
-  private static final int LONE_SERIAL = BATCHED_SERIAL_COUNT;
-  private static final int OVERSPENT_SERIAL = LONE_SERIAL + 1;
+  private static final int OVERSPENT_SERIAL = BATCHED_SERIAL_COUNT;
   private static final int SERIAL_COUNT = OVERSPENT_SERIAL + 1;
+  private static final int LONE_PAYMENT_COUNT = 128;
+  private static final int SIGNED_PAYMENT_COUNT = LONE_PAYMENT_COUNT + 24;
   private static final int ROUNDS_PER_CUT = 8;
   private static final long CALL_TIMEOUT_SECONDS = 60;
 
   void sendRound(int round) {
     List<SyntheticPayer> payers = createPayers(round);
     sendPayments(payers, 0, BATCHED_SERIAL_COUNT, 1, Outcome.SETTLED);
-    // A lone payment gets a log entry at once, so these exercise the code that runs per entry.
-    payers.forEach(payer -> sendPayments(List.of(payer), LONE_SERIAL, 1, 1, Outcome.SETTLED));
+    sendSignedPayments(round);
     sendPayments(payers, 0, 1, 1, Outcome.SETTLED);
     sendPayments(payers, 0, 1, 2, Outcome.SERIAL_CONFLICT);
     sendPayments(payers, OVERSPENT_SERIAL, 1, SyntheticPayer.CEILING, Outcome.OVERSPEND);
@@ -82,6 +86,42 @@ record SyntheticTraffic(ShardReplica leader) {
                         payer.createAllowanceRequest(
                             SERIAL_COUNT, Limits.MAX_DURATION_MILLIS, 0))));
     return payers;
+  }
+
+  private void sendSignedPayments(int round) {
+    Reply.Success registration =
+        awaitResult(sendRequest(SyntheticPayer.createRegistration("signed-" + round, 0)));
+    SyntheticPayer wallet =
+        new SyntheticPayer(((RegisterWallet.Result) registration.result()).wallet());
+    SigningPayer payer =
+        new SigningPayer(wallet, keys.getBankId(), payerKey, payerKey.getPublicKey());
+    sendRequests(
+        Stream.of(
+            wallet.createDeposit(),
+            wallet.createAllowanceRequest(
+                payer.publicKey(), SIGNED_PAYMENT_COUNT, Limits.MAX_DURATION_MILLIS, 0)));
+    List<HintedPayment> payments =
+        IntStream.range(0, SIGNED_PAYMENT_COUNT)
+            .mapToObj(serial -> payer.signPayment(serial, 1, serial >= LONE_PAYMENT_COUNT))
+            .toList();
+    // A lone payment gets a log entry at once, so these exercise the code that runs per entry.
+    payments
+        .subList(0, LONE_PAYMENT_COUNT)
+        .forEach(payment -> requestReceipts(payer, List.of(payment)));
+    // The same again as copies, with a batch of new payments.
+    requestReceipts(payer, payments);
+  }
+
+  private void requestReceipts(SigningPayer payer, List<HintedPayment> payments) {
+    int keyId = keys.getSigner().keyId();
+    SignedDecisions answers =
+        awaitResult(leader.answerPayments(payer.createRequest(payments, keyId)));
+    for (int index = 0; index < payments.size(); index++) {
+      if (answers.getSignerId(index) != keyId
+          || Decision.unpack(answers.getDecision(index)).outcome() != Outcome.SETTLED) {
+        throw new IllegalStateException("a signed synthetic payment got no receipt");
+      }
+    }
   }
 
   private void sendPayments(

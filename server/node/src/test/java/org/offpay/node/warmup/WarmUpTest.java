@@ -10,18 +10,26 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.offpay.cluster.tls.Identity;
+import org.offpay.crypto.CryptoWorkers;
+import org.offpay.crypto.NativeCryptoProvider;
+import org.offpay.crypto.batch.BatchVerifier;
 import org.offpay.node.replica.MemoryBudget;
 import org.offpay.node.replica.ReplicaResources;
 import org.offpay.testsupport.TestAuthority;
 
 class WarmUpTest {
   private final ReplicaResources resources = new ReplicaResources(MemoryBudget.detect());
+  private final BatchVerifier batchVerifier = BatchVerifier.start(NativeCryptoProvider.INSTANCE);
+  private final CryptoWorkers workers = new CryptoWorkers(1);
+
   @TempDir Path credentials;
   @TempDir Path directory;
 
   @AfterEach
   void closeResources() {
     resources.close();
+    batchVerifier.close();
+    workers.close();
   }
 
   @Test
@@ -49,6 +57,12 @@ class WarmUpTest {
   private WarmUp startWarmUp() throws IOException {
     new TestAuthority().writeCredentials(credentials, Identity.ofNode(2).toSubject());
     return WarmUp.startInBackground(
-        credentials, 2, resources, directory.resolve("warm-up"), Duration.ofMinutes(10));
+        credentials,
+        2,
+        resources,
+        batchVerifier,
+        workers,
+        directory.resolve("warm-up"),
+        Duration.ofMinutes(10));
   }
 }

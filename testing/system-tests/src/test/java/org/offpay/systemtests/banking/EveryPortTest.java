@@ -54,6 +54,7 @@ class EveryPortTest {
   /** The table in docs/internals/internal-rpc.md. */
   private static final Map<Service, Set<Role>> PERMITTED_ROLES =
       Map.ofEntries(
+          Map.entry(Service.VERDICTS, Set.of(Role.GATEWAY)),
           Map.entry(Service.PACKET_COPIES, Set.of(Role.GATEWAY)),
           Map.entry(Service.SHARD, Set.of(Role.values())),
           Map.entry(Service.PAYMENTS, Set.of(Role.GATEWAY)),

@@ -61,6 +61,7 @@ class CompatibilityTest {
       expected.atShutdown().assertRepeated(bank);
       checkWallets(fixture, bank, expected.carried());
       checkTicketActivation(fixture, cluster, bank, expected.carried().payee());
+      checkKeySharing(cluster, bank, expected.atShutdown());
       assertAuditPasses(cluster);
     }
   }
@@ -157,6 +158,43 @@ class CompatibilityTest {
         });
     fixture.runWalletCommand("buyer", "sync");
     assertThat(readBalance(bank, seller)).isEqualTo(balance + saleCount.get());
+  }
+
+  /** The nodes must sign the bytes that the release's gateway has signed. */
+  private static void checkKeySharing(
+      LocalCluster cluster, SampleBank bank, RecordedAnswers recorded) throws IOException {
+    ServerId gateway = ServerId.ofGateway(0);
+    assertThat(sumNodeMetric(cluster, "offpay_node_verdicts_signed_total")).isZero();
+    String option = "--cluster=" + cluster.getDirectory().getPath();
+    assertThat(CommandResult.runOffpay("keys", "share", option).requireSuccess())
+        .contains("node-0/wrapping-key.json", "node-1/wrapping-key.json");
+    long version = new KeyOperations(cluster.getAdmin()).fetchRing().version();
+    waitUntilAsserted(
+        () ->
+            assertThat(sumNodeMetric(cluster, "offpay_node_key_ring_version"))
+                .isEqualTo(2.0 * version));
+    // A restart empties the gateway's cache.
+    cluster.killServer(gateway);
+    cluster.startServer(gateway);
+    cluster.waitUntilCaughtUp(gateway);
+
+    for (RecordedAnswers.Upload upload : recorded.uploads()) {
+      assertThat(bank.uploadUntilDecided(0, List.of(upload.packet())).get(0).encode())
+          .isEqualTo(upload.verdict());
+    }
+    assertThat(sumNodeMetric(cluster, "offpay_node_verdicts_signed_total")).isPositive();
+  }
+
+  private static double sumNodeMetric(LocalCluster cluster, String name) {
+    return cluster.getDirectory().readTopology().nodes().stream()
+        .mapToDouble(
+            node ->
+                cluster
+                    .getAdmin()
+                    .getMonitoring()
+                    .readMetric(node.getMonitoringAddress(), name)
+                    .orElseThrow())
+        .sum();
   }
 
   private static long readBalance(SampleBank bank, WalletId wallet) throws IOException {

@@ -120,14 +120,14 @@ public record BackupRestorer(
       ClusterProvisioner.createCluster(
           staged.getDirectory(),
           layout.withShardCount(shardCount),
-          (newOfflineDirectory, gateways) ->
+          (newOfflineDirectory, servers) ->
               offlineRing.restoreBank(
                   rings,
                   records.findRing(),
                   content.restoredToMillis(),
                   nowMillis,
                   newOfflineDirectory,
-                  gateways,
+                  servers,
                   options.isRehearsal()),
           base.manifest().foundingShardCount());
       new ShardHistory(offlineDirectory).copyTo(staged.getDirectory().getOfflineDirectory());

@@ -1,4 +1,4 @@
-package org.offpay.gateway.packets;
+package org.offpay.crypto;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
