@@ -13,12 +13,10 @@ cannot refund before a message from her phone arrives, and never if that phone i
 
 | Knowledge | Result |
 |---|---|
-| The payer has scanned the decline | He does not upload the payment. The seller never does. |
+| The payer has scanned the decline | He does not upload the payment. |
 | The seller's phone synchronizes after the settlement | It refunds the payment, also if she [left the sale](web_abandoned_request_stays_payable.md) or the payment arrives [as a claim](claim_for_cancelled_sale_is_kept.md). |
+| The seller's phone synchronizes before it | It [uploads the payment itself](scanned_decline_waits_for_deadline.md), and refunds it. |
 | That phone is a till that may not refund | It [reports the payment](web_owner_counts_cancelled_till_sale.md), and the owner's phone shows it. |
-
-A phone that synchronizes before the settlement does not report its decline in advance. P2 would still require the settlement, and the refund follows at its next synchronization.
-The proof does not cover that delay: a ledger that stored a refund ahead of its payment could end it. That was not built.
 
 **Test.** The expected failure `declined_payment_settles` in `tools/known-issues`, which passes if the seller synchronizes. Both wallets run the refunds in `phone/wallet-scenarios.txt`.
 

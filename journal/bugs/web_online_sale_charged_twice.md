@@ -18,7 +18,7 @@ announces holds whatever arrives meanwhile. The refund of an abandoned request w
 **Rejected.** Refunding every unscanned payment at the next code would make the outcome independent of all timing. But a seller who has seen
 the money arrive, and left with Back, would lose a sale that 0.7.0 kept. The price screen now tells her that she keeps it, and offers the refund.
 
-**Test.** `sales.test.js` runs 10 sales with the customer offline or online, and the seller synchronizing never, once after any step, or from any
-step on. `WebWalletResultsTest.sell_onlineAfterLeavingAPaidSale_chargesOnce` runs the screens in Chromium.
+**Test.** `sales.test.js` runs 10 sales with each phone offline or online, with the seller synchronizing once after any step, and with the customer
+connecting at any step. `WebWalletResultsTest.sell_onlineAfterLeavingAPaidSale_chargesOnce` runs the screens in Chromium.
 
 **The Java wallet** has no Back and no abandoned requests, and gave `other_request` in both orders already.

@@ -15,7 +15,7 @@ interface Window {
   trustedTypes?: {
     createPolicy(
       name: string,
-      rules: { createScriptURL(): string },
+      rules: { createScriptURL(url: string): string },
     ): { createScriptURL(url: string): string };
   };
 }

@@ -117,7 +117,7 @@ export interface PaymentFacts {
   soldAtMillis: number;
   /** The sum of the payment's paid refunds. */
   refundedAmount: number;
-  /** With the next two fields, of a payment that this phone has signed or accepted. */
+  /** With the next two fields, of a payment that this phone has signed, accepted or will return. */
   packet?: Bytes;
   packetDigest?: string;
   uploadDeadlineMillis?: number;
@@ -138,6 +138,8 @@ export interface PaymentFacts {
   claimAnswer?: "filed" | "refused";
   /** Whether `verdict` is a double spend or an overspend that a restored bank has yet to hear of. */
   hasUnfiledRejection?: boolean;
+  /** Whether the seller has opened the notice of its rejection. */
+  isRejectionSeen?: boolean;
   /** Of a sale or a purchase that another device of the account made. */
   deviceName?: string;
   /** Of such a purchase. */
@@ -155,6 +157,8 @@ export interface RefundRecord {
   refundId: string;
   amount: number;
   state: "queued" | "paid" | "refused";
+  /** When the user made it on this phone. Releases before 0.8.0 did not store that. */
+  madeAtMillis?: number;
   paidAtMillis?: number;
   /** Whether the wallet paid it and this phone may repeat it after a restore. */
   isOwn?: boolean;

@@ -46,6 +46,48 @@ test("computeTakings_salesThatSettleLater_countOnTheLocalDayOfTheSale", async ()
   );
 });
 
+/** @param {import("#web-wallet/wallet/store.js").Store} store */
+async function listDailyAmounts(store) {
+  const days = computeTakings(await listPostingsSince(store, 0, Date.now()));
+  return days.map((day) => [new Date(day.dayMillis).getDate(), day.netAmount]);
+}
+
+test("computeTakings_codePaidAfterMidnightAndNotScanned_countsOnTheDayOfThePayment", async () => {
+  const { simulation, payer, payee } = await startMarket();
+  simulation.ledger.advanceTime(10.4 * HOUR_MILLIS);
+  const request = await requestPayment(payee, 300);
+  simulation.ledger.advanceTime(0.2 * HOUR_MILLIS);
+  await payRequest(payer, request);
+  for (const store of [payer, payee]) await synchronizeWallet(store);
+
+  assert.deepEqual(await listDailyAmounts(payee), [[16, 300]]);
+});
+
+test("computeTakings_refundQueuedOverMidnight_leavesTheClosedDayUnchanged", async () => {
+  const { simulation, payer, payee } = await startMarket();
+  await queueRefund(payee, (await runSale(payer, payee, 300)).paymentId, 100);
+  simulation.ledger.advanceTime(11 * HOUR_MILLIS);
+  assert.deepEqual(await listDailyAmounts(payee), [[15, 200]]);
+
+  await synchronizeWallet(payee);
+
+  assert.deepEqual(await listDailyAmounts(payee), [[15, 200]]);
+});
+
+test("computeTakings_unscannedSecondPaymentOfACode_isNamedAndIsNoSale", async () => {
+  const { simulation, payer, payee } = await startMarket();
+  const secondPayer = await simulation.enrolPhone();
+  await loadMoney(secondPayer, 1000);
+  const request = await requestPayment(payee, 300);
+  await acceptPayment(payee, requireValue((await payRequest(payer, request)).reply));
+  await payRequest(secondPayer, request);
+  for (const store of [secondPayer, payee]) await synchronizeWallet(store);
+
+  const [day] = computeTakings(await listPostingsSince(payee, 0, Date.now()));
+
+  assert.deepEqual([day?.saleCount, day?.netAmount, day?.unscannedAmount], [1, 600, 300]);
+});
+
 test("computeTakings_saleCancelledOnATillWithoutRefunds_isNotInTheOwnersTotal", async () => {
   const { simulation, payer, payee: owner } = await startMarket();
   const { walletId } = await owner.requireSetting("account");

@@ -1,4 +1,4 @@
-/** Runs each sale as the screens do, with each phone synchronizing from or after every step. */
+/** Runs each sale as the screens do, with each phone offline, online or connecting at any step. */
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
@@ -10,10 +10,13 @@ import { cancelSale, closeSale, getCurrentResult, startSale } from "#web-wallet/
 import { computeTakings, listPostingsSince } from "#web-wallet/wallet/takings.js";
 import { OPENING_BALANCE } from "./fake-ledger.js";
 import { requireValue } from "./fixtures.js";
-import { startMarket } from "./simulation.js";
+import { loadMoney, startMarket } from "./simulation.js";
 
 /** @import { PaymentReply, PaymentRequest } from "#web-wallet/protocol/messages.js" */
 /** @typedef {(stepIndex: number) => boolean} Schedule whether a phone synchronizes after a step */
+
+const ONLINE = () => true;
+const OFFLINE = () => false;
 
 /**
  * `sell` opens the price screen, `code AMOUNT` shows a code, `pay` and `cancel` act on the latest
@@ -37,14 +40,16 @@ const SALES = [
   ["cancelled", "code 350, pay, cancel, scan 0 declined", 0],
 ];
 
+/** @typedef {Awaited<ReturnType<typeof startMarket>>} Market */
+
 /**
- * Returns the seller's takings on her phone and at the bank, once both phones have synchronized.
+ * Returns the seller's takings so far on her phone and at the bank, once both phones have synchronized.
+ * @param {Market} market
  * @param {string[]} steps
  * @param {Schedule} payerSchedule
  * @param {Schedule} payeeSchedule
  */
-async function runSteps(steps, payerSchedule, payeeSchedule) {
-  const { simulation, payer, payee } = await startMarket();
+async function runSteps({ simulation, payer, payee }, steps, payerSchedule, payeeSchedule) {
   /** @type {PaymentRequest | undefined} */
   let request;
   /** @type {PaymentReply[]} */
@@ -76,32 +81,42 @@ async function runSteps(steps, payerSchedule, payeeSchedule) {
   return [day?.netAmount ?? 0, balance - OPENING_BALANCE];
 }
 
+/**
+ * A synchronization changes a sale only once it is paid, and the seller's only once that is uploaded.
+ * @param {string[]} steps
+ * @returns {[payer: Schedule, payee: Schedule][]}
+ */
+function listSchedules(steps) {
+  /** @type {[Schedule, Schedule][]} */
+  const schedules = [
+    [OFFLINE, OFFLINE],
+    [OFFLINE, ONLINE],
+    [ONLINE, OFFLINE],
+  ];
+  for (let first = steps.indexOf("pay"); first < steps.length; first++) {
+    schedules.push([ONLINE, (index) => index === first], [(index) => index >= first, ONLINE]);
+  }
+  return schedules;
+}
+
 for (const [name, text, expectedTakings] of SALES) {
   test(`sale_anySynchronizationSchedule_chargesOnce: ${name}`, async () => {
     const steps = text.split(", ");
-    /** @type {Schedule[]} */
-    const payeeSchedules = [
-      () => false,
-      ...steps.flatMap((_, first) => [
-        (/** @type {number} */ index) => index === first,
-        (/** @type {number} */ index) => index >= first,
-      ]),
-    ];
-    for (const isPayerOnline of [false, true]) {
-      for (const [scheduleIndex, payeeSchedule] of payeeSchedules.entries()) {
-        assert.deepEqual(
-          await runSteps(steps, () => isPayerOnline, payeeSchedule),
-          [expectedTakings, expectedTakings],
-          `isPayerOnline ${isPayerOnline}, scheduleIndex ${scheduleIndex}`,
-        );
-      }
+    const market = await startMarket();
+    await loadMoney(market.payer, 20_000);
+    for (const [index, schedules] of listSchedules(steps).entries()) {
+      const expectedTotal = (index + 1) * expectedTakings;
+      assert.deepEqual(
+        await runSteps(market, steps, ...schedules),
+        [expectedTotal, expectedTotal],
+        `schedule ${index}`,
+      );
     }
   });
 }
 
 test("getCurrentResult_replyOfAClosedSale_isRepeated", async () => {
   const steps = "code 350, pay, close, sell, code 350, scan 0 repeated_reply".split(", ");
-  const isOnline = () => true;
 
-  assert.deepEqual(await runSteps(steps, isOnline, isOnline), [350, 350]);
+  assert.deepEqual(await runSteps(await startMarket(), steps, ONLINE, ONLINE), [350, 350]);
 });

@@ -95,7 +95,11 @@ async function writeSampleStores() {
  */
 function describeFormat(dump) {
   /** @type {(key: string, value: unknown) => unknown} */
-  const replaceByType = (_, value) => (typeof value === "object" ? value : typeof value);
+  const replaceByType = (key, value) => {
+    // This optional field is newer than the fixture, which is frozen.
+    if (key === "madeAtMillis") return undefined;
+    return typeof value === "object" ? value : typeof value;
+  };
   return JSON.parse(formatDump(dump), (key, value) =>
     key === "rows" ? new Set(JSON.parse(JSON.stringify(value, replaceByType))) : value,
   );

@@ -3,7 +3,7 @@
 import { isBehindCounter } from "../wallet/serial-counter.js";
 import { listEpochs } from "../protocol/restore-epoch.js";
 import { formatTime } from "../ui/text.js";
-import { getUnspentAmount, isUsable } from "../wallet/allowances.js";
+import { countFreeSerials, getUnspentAmount, isUsable } from "../wallet/allowances.js";
 import { formatAmount } from "../wallet/money.js";
 
 /** @import { AllowanceRecord } from "../../../types/schema.js" */
@@ -32,10 +32,24 @@ export function describeEmptyWallet(context) {
  * Returns the allowances with unspent money, in the order in which it returns.
  * @param {Store} store
  */
-export async function listUnspentAllowances({ database }) {
-  return (await database.getAll("allowances"))
-    .filter((record) => getUnspentAmount(record) > 0)
-    .sort((a, b) => a.allowance.uploadDeadlineMillis - b.allowance.uploadDeadlineMillis);
+export async function listUnspentAllowances(store) {
+  const { account, publicKey } = await store.readContext();
+  return (
+    (await store.database.getAll("allowances"))
+      // Only the bank knows what another key has spent, and it tells a locked-out phone nothing.
+      .filter((record) => !account.isLockedOut || record.allowance.payerKey === publicKey)
+      .filter((record) => getUnspentAmount(record) > 0)
+      .sort((a, b) => a.allowance.uploadDeadlineMillis - b.allowance.uploadDeadlineMillis)
+  );
+}
+
+/**
+ * Returns whether an allowance can pay a seller now.
+ * @param {Context} context
+ * @param {AllowanceRecord} record
+ */
+export function isReadyToSpend({ account, bank, nowMillis }, record) {
+  return !account.isLockedOut && isUsable(record, bank, nowMillis) && countFreeSerials(record) > 0;
 }
 
 /**
@@ -43,15 +57,16 @@ export async function listUnspentAllowances({ database }) {
  * @param {Context} context
  * @param {AllowanceRecord} record
  */
-export function describeUnspentMoney({ bank, nowMillis }, record) {
+export function describeUnspentMoney(context, record) {
+  const { bank, nowMillis } = context;
   const { expiresAtMillis, uploadDeadlineMillis } = record.allowance;
   const amount = formatAmount(bank.currency, getUnspentAmount(record));
   if (record.mayBeLost) {
     return `${amount} cannot be spent, because the bank may have lost this load in a failure. Your bank statement shows where the money is.`;
   }
-  const subject = isUsable(record, bank, nowMillis)
+  const subject = isReadyToSpend(context, record)
     ? `Unless spent by ${formatTime(expiresAtMillis)}, ${amount}`
-    : `${amount} ${explainUnusable(record, nowMillis)}. It`;
+    : `${amount} ${explainUnusable(context, record)}. It`;
   // A restore suspends the release of escrow for a period that the phone does not know.
   const delayText =
     listEpochs(bank.keys).length > 0 ? " After a failure the bank may hold it longer." : "";
@@ -63,17 +78,19 @@ export function describeUnspentMoney({ bank, nowMillis }, record) {
 }
 
 /**
+ * @param {Context} context
  * @param {AllowanceRecord} record
- * @param {number} nowMillis
  */
-function explainUnusable(record, nowMillis) {
-  const { allowance, isSpendable, usedSerialCount } = record;
+function explainUnusable({ account, nowMillis }, record) {
+  const { allowance, isSpendable } = record;
   if (nowMillis > allowance.expiresAtMillis) {
     return `expired on ${formatTime(allowance.expiresAtMillis)}`;
   }
   if (!isSpendable || isBehindCounter(record))
     return "was loaded on another phone, or before this one was set up again";
-  return usedSerialCount >= allowance.serialCount
+  if (account.isLockedOut)
+    return "is declined by sellers, because the bank has locked this phone out";
+  return countFreeSerials(record) === 0
     ? "is left of a load that allows no more payments"
     : "can be spent again once you connect, because the bank has replaced its keys";
 }

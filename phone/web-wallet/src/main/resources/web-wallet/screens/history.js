@@ -22,7 +22,7 @@ export async function renderHistory(app, limit) {
   }
   const content = html`
     ${renderPaymentList(app, context, records)}
-    ${records.length === limit ? renderButton("Show more", () => app.openRoute({ screen: "history", limit: 4 * limit }), "link") : nothing}
+    ${records.length === limit ? renderButton("Show more", () => app.extendList({ screen: "history", limit: 4 * limit }), "link") : nothing}
   `;
   const actions = html`<div class="columns">
     ${renderButton("Takings", () => app.openRoute({ screen: "takings" }), "secondary")}
@@ -44,7 +44,7 @@ export function renderPaymentList(app, { bank, nowMillis }, records) {
       formatAmount(bank.currency, record.payment.amount);
     const isVoid = getNetAmount(record) === 0 && record.state !== "unresolved";
     return html`<li>
-      <button @click=${() => app.openRoute({ screen: "payment", paymentId: record.paymentId })}>
+      <button @click=${() => app.openListItem({ screen: "payment", paymentId: record.paymentId })}>
         <bdi>${getCounterpartyName(record)}</bdi>
         ${isVoid ? html`<s>${amount}</s>` : html`<b>${amount}</b>`}
         <small

@@ -4,10 +4,15 @@ import { renderButton, renderNotice } from "../ui/widgets.js";
 import { isUsable, sumUnspentAmounts } from "../wallet/allowances.js";
 import { isLoadUnfinished } from "../wallet/loads.js";
 import { formatAmount } from "../wallet/money.js";
-import { listRecentPayments } from "../wallet/payments.js";
+import { findUnseenRejection, listRecentPayments, markRejectionSeen } from "../wallet/payments.js";
 import { findOpenRequest } from "../wallet/requests.js";
 import { renderUnloadNotice } from "./account.js";
-import { describeEmptyWallet, describeUnspentMoney, listUnspentAllowances } from "./funds.js";
+import {
+  describeEmptyWallet,
+  describeUnspentMoney,
+  isReadyToSpend,
+  listUnspentAllowances,
+} from "./funds.js";
 import { renderPaymentList } from "./history.js";
 import { describeLoadState } from "./load.js";
 import { renderRefundRequestNotices } from "./refund-request.js";
@@ -27,7 +32,7 @@ export async function renderHome(app) {
   const content = html`
     ${renderStatusNotice(app, context)} ${await renderLoadNotice(app, context)}
     ${await renderUnloadNotice(app, context)} ${await renderRefundNotice(app, context)}
-    ${await renderRefundRequestNotices(app, context)}
+    ${await renderRefundRequestNotices(app, context)} ${await renderRejectionNotice(app, context)}
     ${device ? html`<p class="hint">Selling as <bdi>${device.name}</bdi>.</p>` : await renderFunds(app, context, recent[0]?.direction === "received")}
     ${await renderTotals(app, context)} ${renderPaymentList(app, context, recent)}
   `;
@@ -99,21 +104,45 @@ async function renderRefundNotice(app, { bank }) {
 /**
  * @param {App} app
  * @param {Context} context
+ */
+async function renderRejectionNotice(app, { bank }) {
+  const record = await findUnseenRejection(app.store);
+  if (!record) return nothing;
+  const { paymentId, payment } = record;
+  const text = `The bank rejected a sale of ${formatAmount(bank.currency, payment.amount)}.`;
+  return renderNotice("failure", text, () =>
+    app.runAction(async () => {
+      await markRejectionSeen(app.store, paymentId);
+      return { screen: "payment", paymentId };
+    }),
+  );
+}
+
+/**
+ * @param {App} app
+ * @param {Context} context
  * @param {boolean} isSeller hides the card if no money is loaded
  */
 async function renderFunds(app, context, isSeller) {
   const { account, bank, nowMillis } = context;
   const records = await listUnspentAllowances(app.store);
   if (records.length === 0 && isSeller) return nothing;
-  const usable = records.filter((record) => isUsable(record, bank, nowMillis));
-  const canLoad = Boolean(account.balance?.amount) && !isLoadUnfinished(account.load);
+  const usable = records.filter((record) => isReadyToSpend(context, record));
+  const isOnHold =
+    usable.length === 0 &&
+    records.some((record) => account.isLockedOut || isUsable(record, bank, nowMillis));
+  const title = isOnHold ? "Cannot be spent" : "Ready to spend";
+  const canLoad =
+    Boolean(account.balance?.amount) && !account.isLockedOut && !isLoadUnfinished(account.load);
   const hints =
     records.length > 0
       ? records.map((record) => describeUnspentMoney(context, record))
       : [describeEmptyWallet(context)];
-  return html`<section class="card" aria-label="Ready to spend">
-    <h2>Ready to spend</h2>
-    <p class="amount">${formatAmount(bank.currency, sumUnspentAmounts(usable))}</p>
+  return html`<section class="card" aria-label=${title}>
+    <h2>${title}</h2>
+    <p class="amount">
+      ${formatAmount(bank.currency, sumUnspentAmounts(isOnHold ? records : usable))}
+    </p>
     ${hints.map((hint) => html`<p class="hint">${hint}</p>`)}
     ${usable.length > 0 || !canLoad ? nothing : renderButton("Load money", () => app.openRoute({ screen: "load" }), "secondary")}
   </section>`;

@@ -7,7 +7,7 @@ import { renderQrCode } from "../ui/qr-code.js";
 import { renderButton } from "../ui/widgets.js";
 import { formatAmount } from "../wallet/money.js";
 import { payRequest } from "../wallet/payer.js";
-import { isDeclined } from "../wallet/payment-record.js";
+import { getNetAmount } from "../wallet/payment-record.js";
 import { listRecentPayments } from "../wallet/payments.js";
 import { renderPayment } from "./payment.js";
 import { getCounterpartyName, getPayeeName } from "./wording.js";
@@ -90,7 +90,7 @@ async function repeatsLastPayment(app, { payee, amount }) {
   return (
     last?.payment.payee === payee.address &&
     last.payment.amount === amount &&
-    !isDeclined(last) &&
+    getNetAmount(last) > 0 &&
     nowMillis - last.soldAtMillis < REPEAT_WARNING_MILLIS
   );
 }

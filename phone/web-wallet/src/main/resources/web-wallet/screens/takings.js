@@ -24,7 +24,7 @@ export async function renderTakings(app, dayCount = 31) {
   const content = html`
     ${days.length === 0 ? html`<p class="centered">No sales in the last ${dayCount} days.</p>` : nothing}
     ${days.map((day) => renderDay(bank.currency, day))}
-    ${earlier ? renderButton("Show earlier days", () => app.openRoute({ screen: "takings", dayCount: 4 * dayCount }), "link") : nothing}
+    ${earlier ? renderButton("Show earlier days", () => app.extendList({ screen: "takings", dayCount: 4 * dayCount }), "link") : nothing}
   `;
   const actions = renderButton(
     "Export as CSV",
@@ -55,6 +55,14 @@ function renderDay(currency, day) {
     <h2>${formatDay(day.dayMillis)}</h2>
     <p class="count">${formatAmount(currency, day.netAmount)}</p>
     <p class="hint">${details.filter(Boolean).join(", ")}</p>
+    ${
+      day.unscannedAmount > 0
+        ? html`<p class="hint">
+            Includes ${formatAmount(currency, day.unscannedAmount)} that was never scanned. If
+            someone paid twice, refund it under History.
+          </p>`
+        : nothing
+    }
     ${day.devices.some(({ name }) => name !== undefined) ? html`<dl class="details amounts">${devices}</dl>` : nothing}
   </section>`;
 }

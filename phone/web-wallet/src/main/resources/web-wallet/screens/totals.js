@@ -125,7 +125,10 @@ function listSellerHints(context, { today, pending, refundDue }) {
 function listCustomerHints({ declined, refundDue }) {
   const returnTime = formatTime(Math.max(...listDeadlines(declined)));
   return [
-    [sumPayments(declined), `was declined. It returns to your bank balance by ${returnTime}.`],
+    [
+      sumPayments(declined),
+      `was declined. It returns to your bank balance when the seller's phone refunds it, or else by ${returnTime}.`,
+    ],
     [
       sumAmounts(refundDue, getRefundDue),
       "was declined. The seller's phone refunds it when it has signal.",

@@ -10,7 +10,7 @@ import { renderError } from "./widgets.js";
 /**
  * The state of one visit to a screen. Navigation replaces it, so an action that outlasts its screen
  * neither blocks nor disturbs the next one.
- * @typedef {{ route: Route | null, isBusy: boolean, error?: unknown, showsSyncError?: boolean }} Visit
+ * @typedef {{ route: Route | null, isBusy: boolean, error?: unknown, showsSyncError?: boolean, scrollTop?: number }} Visit
  */
 
 const CONNECTIVITY_LABELS = {
@@ -31,6 +31,8 @@ export class App {
   #isRenderRequested = false;
   /** @type {Visit} */
   #visit = { route: history.state, isBusy: false };
+  /** @type {{ route: Route, scrollTop: number } | undefined} the list to which Back returns */
+  #parent;
 
   /**
    * @param {Store} store
@@ -49,6 +51,8 @@ export class App {
     addEventListener("popstate", (event) => {
       // Only Forward arrives at an entry with a route: a screen that the user has left for good.
       if (event.state) history.back();
+      if (!event.state && this.#parent) return this.#returnToParent();
+      this.#parent = undefined;
       this.#startVisit(null);
     });
   }
@@ -57,15 +61,40 @@ export class App {
    * Keeps one history entry after the home screen, so Back never shows an earlier "Accepted".
    * @param {Route | null} route null for the home screen
    */
-  openRoute(route) {
+  openRoute(route, scrollTop = 0) {
     this.#tapShield.coverLastTap();
     if (!route) {
+      this.#parent = undefined;
       if (history.state) history.back();
       return;
     }
     if (history.state) history.replaceState(route, "");
     else history.pushState(route, "");
-    this.#startVisit(route);
+    this.#startVisit(route, scrollTop);
+  }
+
+  /**
+   * Opens more of the current list, at the same scroll position.
+   * @param {Route} route
+   */
+  extendList(route) {
+    this.openRoute(route, getScrollTop());
+  }
+
+  /**
+   * Opens an item of the current list. Back then returns to the same scroll position.
+   * @param {Route} route
+   */
+  openListItem(route) {
+    const listRoute = this.#visit.route;
+    this.#parent = listRoute ? { route: listRoute, scrollTop: getScrollTop() } : undefined;
+    this.openRoute(route);
+  }
+
+  #returnToParent() {
+    const parent = this.#parent;
+    this.#parent = undefined;
+    this.openRoute(parent?.route ?? null, parent?.scrollTop);
   }
 
   openHome() {
@@ -99,9 +128,8 @@ export class App {
   }
 
   /** @param {Route | null} route */
-  #startVisit(route) {
-    this.#visit = { route, isBusy: false };
-    document.querySelector("main")?.scrollTo(0, 0);
+  #startVisit(route, scrollTop = 0) {
+    this.#visit = { route, isBusy: false, scrollTop };
     this.requestRender();
   }
 
@@ -127,7 +155,11 @@ export class App {
     const { route, isBusy } = visit;
     visit.showsSyncError &&= this.sync.lastError !== undefined;
     const error = visit.showsSyncError ? this.sync.lastError : visit.error;
-    const backButton = html`<button class="back" aria-label="Back" @click=${() => this.openHome()}>
+    const backButton = html`<button
+      class="back"
+      aria-label="Back"
+      @click=${() => this.#returnToParent()}
+    >
       ‹
     </button>`;
     const page = html`
@@ -141,6 +173,8 @@ export class App {
       ${actions ? html`<footer aria-busy=${isBusy}>${actions}</footer>` : nothing}
     `;
     render(page, document.body);
+    if (visit.scrollTop !== undefined) document.querySelector("main")?.scrollTo(0, visit.scrollTop);
+    visit.scrollTop = undefined;
     // A browser applies the attribute only once for each page load.
     const field = document.querySelector("[autofocus]");
     if (field instanceof HTMLElement && document.activeElement === document.body) field.focus();
@@ -158,4 +192,8 @@ export class App {
       ${CONNECTIVITY_LABELS[status]}
     </button>`;
   }
+}
+
+function getScrollTop() {
+  return document.querySelector("main")?.scrollTop ?? 0;
 }

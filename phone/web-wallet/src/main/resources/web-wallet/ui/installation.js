@@ -1,7 +1,17 @@
 const WORKER_PATH = "service-worker.js";
+const REDIRECT_WORKER_PATH = "redirect-worker.js";
 const MIN_RETRY_MILLIS = 2_000;
 const MAX_RETRY_MILLIS = 30_000;
 const UPDATE_INTERVAL_MILLIS = 15 * 60_000;
+
+const SCRIPT_POLICY = window.trustedTypes?.createPolicy("service-worker", {
+  createScriptURL: (path) => (path === WORKER_PATH ? WORKER_PATH : REDIRECT_WORKER_PATH),
+});
+
+/** @param {string} path */
+function createScriptUrl(path) {
+  return SCRIPT_POLICY?.createScriptURL(path) ?? path;
+}
 
 /** What keeps the app and its data on the phone: the service worker and persistent storage. */
 export class Installation {
@@ -50,10 +60,7 @@ export class Installation {
 
   /** A browser repeats neither a failed download nor its update check while a page stays open. */
   async #keepReleaseCurrent() {
-    const policy = window.trustedTypes?.createPolicy("service-worker", {
-      createScriptURL: () => WORKER_PATH,
-    });
-    const url = policy?.createScriptURL(WORKER_PATH) ?? WORKER_PATH;
+    const url = createScriptUrl(WORKER_PATH);
     let retryMillis = MIN_RETRY_MILLIS;
     for (;;) {
       try {
@@ -76,7 +83,11 @@ export class Installation {
       ({ controller } = navigator.serviceWorker);
       this.#onChange();
     });
-    await navigator.serviceWorker.ready;
+    const { scope } = await navigator.serviceWorker.ready;
+    // Not earlier, or this worker's wider scope would make it the one that controls the page.
+    await navigator.serviceWorker
+      .register(createScriptUrl(REDIRECT_WORKER_PATH), { scope: scope.slice(0, -1) })
+      .catch(console.warn);
     this.isAvailableOffline = true;
     this.#onChange();
   }

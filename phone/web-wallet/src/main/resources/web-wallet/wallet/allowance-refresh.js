@@ -85,7 +85,10 @@ export function storeUsages(store, usages) {
       const usage = usages.find(({ firstSerial }) => firstSerial === allowance.firstSerial);
       if (!usage) continue;
       const spentAmount = allowance.ceiling - usage.unspentAmount;
-      if (usage.decidedCount <= held.usedSerialCount && spentAmount <= held.spentAmount) continue;
+      if (usage.decidedCount <= held.usedSerialCount && spentAmount <= held.spentAmount) {
+        if (held.mayBeLost) outdated.push({ allowance, ...held, mayBeLost: false });
+        continue;
+      }
       // A wallet's serials ascend, so a copy that has paid under a later allowance had the earlier.
       const followsSpendable = stored.some(
         ({ isSpendable, allowance: { payerKey, firstSerial } }) =>

@@ -77,7 +77,9 @@ async function applyEpoch(store, bank, epoch, appliedEpochs) {
     .filter(({ isSpendable }) => !isSpendable)
     .map((record) => {
       const { allowanceId } = record.allowance;
-      const own = payments.filter(({ payment }) => payment.allowanceId === allowanceId);
+      const own = payments.filter(
+        ({ payment, deviceName }) => payment.allowanceId === allowanceId && !deviceName,
+      );
       return { ...record, usedSerialCount: own.length, spentAmount: sumPayments(own) };
     });
   const account = await store.getSetting("account");
@@ -127,6 +129,7 @@ function reopenPayment(record, epoch) {
   }
   return deriveRecord({
     ...record,
+    ...(isDeclined(record) && { packet: undefined }),
     formerReceipt: receipt ?? record.formerReceipt,
     verdict: undefined,
     isOnStatement: false,

@@ -59,6 +59,14 @@ export class GatewayError extends WalletError {
 }
 
 /**
+ * Returns whether a gateway has answered that a shard is down.
+ * @param {unknown} error
+ */
+export function isUnavailable(error) {
+  return error instanceof GatewayError && error.problem.code === "unavailable";
+}
+
+/**
  * @param {string} target
  * @param {string} [body] JSON; with it the request is a POST
  * @param {Record<string, string>} headers

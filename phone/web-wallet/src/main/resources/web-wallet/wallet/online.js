@@ -4,7 +4,7 @@ import { runOnline } from "./bank.js";
 import { fileClaims } from "./claims.js";
 import { exchangeDeclines } from "./declines.js";
 import { stopSpendingLostAllowances } from "./epoch-rollback.js";
-import { GatewayError } from "./gateway.js";
+import { GatewayError, isUnavailable } from "./gateway.js";
 import { finishLoad, isLoadUnfinished } from "./loads.js";
 import { isLostRefund, queueDueRefunds, sendQueuedRefunds } from "./refunds.js";
 import { endAbandonedSales } from "./sales.js";
@@ -77,38 +77,27 @@ async function synchronizeAccount(store, session) {
   // These need only the wallet's own shard, so they precede the rest of the statement.
   await finishLoad(store, session);
   await refreshTicketBooks(store);
+  // Each failed refund takes a gateway's timeout, which a load must not wait for again.
+  const finishNewLoad = async () => {
+    if ((await store.requireSetting("account")).load?.state !== "queued") return;
+    await session.exchangeMessages();
+    await finishLoad(store, session);
+  };
   try {
     await session.finishStatement();
   } catch (error) {
-    if (error instanceof GatewayError && error.problem.code === "unavailable") {
-      await tryNewRefunds(store);
+    if (isUnavailable(error)) {
+      // A new refund needs only the shards of its two wallets.
+      await sendQueuedRefunds(store, (refund) => !isLostRefund(refund), finishNewLoad);
     }
     throw error;
   }
   await endAbandonedSales(store);
+  await session.uploadDeclinedPayments();
   await queueDueRefunds(store);
+  const { hasPaid, shardError } = await sendQueuedRefunds(store, () => true, finishNewLoad);
   // A refund changes the balance.
-  if (await sendQueuedRefunds(store)) await session.exchangeMessages();
+  if (hasPaid) await session.exchangeMessages();
   await exchangeDeclines(store);
-}
-
-/**
- * Sends each new refund on its own, because it needs only the shards of its two wallets. Each
- * failure takes a gateway's timeout, so it skips a payer's shard that has failed twice.
- * @param {Store} store
- */
-async function tryNewRefunds(store) {
-  /** @type {Map<string | undefined, number>} */
-  const failureCounts = new Map();
-  for (const queued of await store.database.getAllFromIndex("refunds", "state", "queued")) {
-    if (isLostRefund(queued)) continue;
-    const record = await store.database.get("payments", queued.paymentId);
-    // A wallet id starts with the 4 hex digits of its shard.
-    const shard = record?.payment.payer.slice(0, 4);
-    const failureCount = failureCounts.get(shard) ?? 0;
-    if (failureCount >= 2) continue;
-    await sendQueuedRefunds(store, ({ refundId }) => refundId === queued.refundId).catch(() =>
-      failureCounts.set(shard, failureCount + 1),
-    );
-  }
+  if (shardError) throw shardError;
 }

@@ -19,6 +19,7 @@ import {
   deriveRecord,
   isAcceptance,
   isDeclined,
+  hasRejection,
   isUnscanned,
 } from "./payment-record.js";
 import {
@@ -138,16 +139,30 @@ async function decideStoredPayment(store, record) {
  * @param {PaymentProof} proof
  * @returns {Promise<Status>}
  */
-async function decideNewPayment(store, { account, bank, nowMillis }, addressed, proof) {
+async function decideNewPayment(store, context, addressed, proof) {
   if (!matchesRequest(proof, addressed.request)) return "request_mismatch";
   if (addressed.isCancelled) return "request_cancelled";
   if (await hasAcceptedPayment(store, proof.payment.requestId)) return "request_already_paid";
+  const status = await checkProof(store, context, proof);
+  if (status !== "accepted") return status;
+  return (await exceedsPayerLimit(store, proof, context.account.payerLimit))
+    ? "payer_limit_exceeded"
+    : status;
+}
+
+/**
+ * Returns `accepted` if the bank should settle the payment, whatever became of its sale.
+ * @param {Store} store
+ * @param {Context} context
+ * @param {PaymentProof} proof
+ * @returns {Promise<Status>}
+ */
+async function checkProof(store, { bank, nowMillis }, proof) {
   if (!(await verifyProof(bank.keys, proof))) return "invalid_signature";
   if (!isWithinAllowance(proof)) return "outside_allowance";
   if (isExpired(proof, nowMillis)) return "expired";
   if (await isDoubleSpend(store, proof)) return "double_spend";
   if (await isDenied(store, bank.keys.bankId, proof.payment.allowanceId)) return "allowance_denied";
-  if (await exceedsPayerLimit(store, proof, account.payerLimit)) return "payer_limit_exceeded";
   return "accepted";
 }
 
@@ -241,9 +256,8 @@ async function isDoubleSpend(store, { payment, allowance }) {
     (record) => record.state !== "declined",
   );
   return (
-    accepted.some(
-      (record) => record.payment.serial === payment.serial || record.state === "rejected",
-    ) || sumPayments(accepted) + payment.amount > allowance.ceiling
+    accepted.some((record) => record.payment.serial === payment.serial || hasRejection(record)) ||
+    sumPayments(accepted) + payment.amount > allowance.ceiling
   );
 }
 
@@ -258,7 +272,10 @@ async function exceedsPayerLimit(store, { payment }, limit) {
     ...(await listPendingPayments(store)),
     ...(await store.database.getAllFromIndex("payments", "state", "rejected")),
   ];
-  const fromPayer = unsettled.filter((record) => record.payment.payer === payment.payer);
+  // A payment that reached the bank too late says nothing about its payer.
+  const fromPayer = unsettled.filter(
+    (record) => record.payment.payer === payment.payer && record.verdict?.outcome !== "expired",
+  );
   return sumPayments(fromPayer) + payment.amount > limit;
 }
 
@@ -269,13 +286,17 @@ async function exceedsPayerLimit(store, { payment }, limit) {
  * @param {PaymentRecord | undefined} unscanned the payment's record from the statement
  * @param {Status} status
  */
-async function storeDecision(store, { bank, nowMillis }, proof, unscanned, status) {
+async function storeDecision(store, context, proof, unscanned, status) {
+  const { bank, nowMillis } = context;
   const isUploadable =
     status === "accepted" && (!unscanned || (await verifyProof(bank.keys, proof)));
+  // The seller uploads a valid payment that she has declined, in order to refund it.
+  const isReturnable =
+    !unscanned && status !== "accepted" && (await checkProof(store, context, proof)) === "accepted";
   const soldAtMillis = await computeSaleTime(store, nowMillis);
   const decided = deriveRecord({
     ...(unscanned ?? (await createPaymentFacts("received", proof.payment, soldAtMillis))),
-    ...(isUploadable && (await createPacketFacts(bank.keys.bankId, proof))),
+    ...((isUploadable || isReturnable) && (await createPacketFacts(bank.keys.bankId, proof))),
     ...(isUploadable && {
       allowanceCertificate: {
         signingKeyId: proof.allowance.signingKeyId,

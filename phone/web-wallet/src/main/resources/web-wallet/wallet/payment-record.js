@@ -21,6 +21,14 @@ export function isUnscanned({ direction, acknowledgedStatus, deviceName }) {
   return direction === "received" && acknowledgedStatus === undefined && deviceName === undefined;
 }
 
+/**
+ * Returns whether the seller holds the packet of a declined payment that has not settled.
+ * @param {PaymentRecord} record
+ */
+export function isReturnable({ direction, state, packet }) {
+  return direction === "received" && state === "declined" && packet !== undefined;
+}
+
 /** @param {PaymentRecord} record */
 export function isPending({ state }) {
   return state === "accepted" || state === "unconfirmed";
@@ -40,6 +48,14 @@ export function isOverdue(record, nowMillis) {
  */
 export function isFinal(verdict) {
   return verdict.subjectType === "payment" && verdict.outcome !== "retired";
+}
+
+/**
+ * Returns whether the bank has rejected the payment, even if it has since paid it as a claim.
+ * @param {PaymentFacts} facts
+ */
+export function hasRejection({ verdict }) {
+  return verdict !== undefined && isFinal(verdict) && verdict.outcome !== "settled";
 }
 
 /**
@@ -124,7 +140,9 @@ export function deriveRecord(facts) {
  */
 export function applyVerdict(record, verdict) {
   if (record.verdict && isFinal(record.verdict)) return record;
-  if (isDeclined(record) && verdict.outcome !== "settled") return record;
+  if (isDeclined(record) && verdict.outcome !== "settled") {
+    return isReturnable(record) ? { ...record, packet: undefined } : record;
+  }
   return deriveRecord({ ...record, verdict });
 }
 

@@ -6,7 +6,7 @@ import { computePaymentId, decodePacketHeader, sealPacket } from "../protocol/se
 import { computeDigest } from "../protocol/signatures.js";
 import { TICKET_FLAG } from "../protocol/tickets.js";
 import { estimateBankTime } from "./clock.js";
-import { deriveRecord } from "./payment-record.js";
+import { deriveRecord, isClaimable, isDeclined } from "./payment-record.js";
 
 /** @import { PaymentFacts, PaymentRecord, Settings } from "../../../types/schema.js" */
 /** @import { Payment, Verdict } from "../protocol/messages.js" */
@@ -42,7 +42,7 @@ export async function createPacketFacts(bankId, proof) {
  */
 export async function replaceRefusedTicket(bank, record, verdict) {
   const { payment, packet, uploadDeadlineMillis = 0 } = record;
-  if (verdict.outcome !== "tampered" || !packet) return undefined;
+  if (verdict.outcome !== "tampered" || !packet || isDeclined(record)) return undefined;
   const sealingKey = findCurrentSealingKey(bank.keys, estimateBankTime(bank));
   if (!sealingKey || decodePacketHeader(packet).sealingKeyId < TICKET_FLAG) return undefined;
   const source = {
@@ -71,6 +71,30 @@ export function listPendingPayments(store) {
   return store.readDatabase(async (database) => {
     const index = database.transaction("payments").store.index("state");
     return (await Promise.all([index.getAll("accepted"), index.getAll("unconfirmed")])).flat();
+  });
+}
+
+/**
+ * Returns a sale that the bank has rejected for good, and whose notice the seller has not opened.
+ * @param {Store} store
+ */
+export async function findUnseenRejection({ database }) {
+  return (await database.getAllFromIndex("payments", "state", "rejected")).find(
+    (record) => record.direction === "received" && !record.isRejectionSeen && !isClaimable(record),
+  );
+}
+
+/**
+ * @param {Store} store
+ * @param {string} paymentId
+ */
+export function markRejectionSeen(store, paymentId) {
+  return store.runExclusive(async () => {
+    const record = await store.database.get("payments", paymentId);
+    if (!record) return;
+    await store.commitChanges({}, (transaction) => [
+      transaction.objectStore("payments").put({ ...record, isRejectionSeen: true }),
+    ]);
   });
 }
 

@@ -1,7 +1,7 @@
 /** Refunds of received payments. Each has an id, which the bank applies once. */
 
 import { encodeHex, generateBytes } from "../protocol/bytes.js";
-import { callWallet, GatewayError } from "./gateway.js";
+import { callWallet, GatewayError, isUnavailable } from "./gateway.js";
 import { formatAmount, sumAmounts } from "./money.js";
 import { deriveRecord, isClaimable, isDeclined } from "./payment-record.js";
 import { WalletError } from "./wallet-error.js";
@@ -100,29 +100,50 @@ export function awaitsDeclinedPayment(refund, record) {
 }
 
 /**
- * Returns whether the bank has paid any.
+ * Each failure takes a gateway's timeout. So the other refunds to a payer's shard that is
+ * unavailable go last, and after its second failure they wait for the next synchronization.
  * @param {Store} store
  * @param {(refund: RefundRecord) => boolean} isSelected
+ * @param {() => Promise<void>} afterFailure
  */
-export async function sendQueuedRefunds(store, isSelected = () => true) {
+export async function sendQueuedRefunds(store, isSelected, afterFailure = async () => {}) {
   let hasPaid = false;
+  let shardError;
+  /** @type {Map<string | undefined, number>} */
+  const failureCounts = new Map();
   const queued = await store.database.getAllFromIndex("refunds", "state", "queued");
-  for (const refund of queued.filter(isSelected)) {
-    const answered = await decideRefund(store, refund);
-    if (answered) await saveAnswer(store, answered);
-    hasPaid ||= answered?.state === "paid";
+  const unsent = new Set(queued.filter(isSelected));
+  for (const maxFailureCount of [0, 1]) {
+    for (const refund of unsent) {
+      const record = await store.database.get("payments", refund.paymentId);
+      // A wallet id starts with the 4 hex digits of its shard.
+      const shard = (record?.payment ?? refund.source)?.payer.slice(0, 4);
+      const failureCount = failureCounts.get(shard) ?? 0;
+      if (failureCount > maxFailureCount) continue;
+      unsent.delete(refund);
+      try {
+        const answered = await decideRefund(store, refund, record);
+        if (answered) await saveAnswer(store, answered);
+        hasPaid ||= answered?.state === "paid";
+      } catch (error) {
+        if (!isUnavailable(error)) throw error;
+        shardError = error;
+        failureCounts.set(shard, failureCount + 1);
+        await afterFailure();
+      }
+    }
   }
-  return hasPaid;
+  return { hasPaid, shardError };
 }
 
 /**
  * Returns nothing if the refund must wait.
  * @param {Store} store
  * @param {RefundRecord} refund
+ * @param {PaymentRecord | undefined} record
  * @returns {Promise<RefundRecord | undefined>}
  */
-async function decideRefund(store, refund) {
-  const record = await store.database.get("payments", refund.paymentId);
+async function decideRefund(store, refund, record) {
   if (isLostRefund(refund)) {
     const { isLockedOut } = await store.requireSetting("account");
     if (awaitsDeclinedPayment(refund, record) && !isLockedOut) return undefined;
@@ -156,10 +177,11 @@ async function addRefund(store, paymentId, amount) {
   const idPrefix =
     record && isDeclined(record) ? paymentId.slice(0, DECLINE_PREFIX_DIGIT_COUNT) : "";
   const refundId = idPrefix + encodeHex(generateBytes(16)).slice(idPrefix.length);
+  const { nowMillis: madeAtMillis } = await store.readContext();
   await store.commitChanges({}, (transaction) => [
     transaction
       .objectStore("refunds")
-      .add({ refundId, paymentId, amount, state: "queued", isOwn: true }),
+      .add({ refundId, paymentId, amount, state: "queued", isOwn: true, madeAtMillis }),
   ]);
   await dismissRefusedRefunds(store, paymentId);
 }

@@ -265,9 +265,9 @@ async function adoptPayment(store, entry, deviceNames) {
   if (!found) return undefined;
   const { direction, payment } = found;
   const stored = await store.database.get("requests", payment.requestId);
+  // The payer chooses createdAtMillis, but no sale is later than its settlement.
+  const soldAtMillis = Math.min(Math.max(0, Number(payment.createdAtMillis)), entry.time_millis);
   if (!stored || direction === "sent") {
-    // The payer chooses createdAtMillis, but no sale is later than its settlement.
-    const soldAtMillis = Math.min(Math.max(0, Number(payment.createdAtMillis)), entry.time_millis);
     const facts = await createPaymentFacts(direction, payment, soldAtMillis);
     return direction === "sent"
       ? { ...facts, deviceName: UNNAMED_DEVICE_NAME, payeeName: entry.counterparty_name }
@@ -276,7 +276,11 @@ async function adoptPayment(store, entry, deviceNames) {
           deviceName: deviceNames[getDeviceId(payment.requestId)] ?? UNNAMED_DEVICE_NAME,
         };
   }
-  const facts = await createPaymentFacts("received", payment, stored.storedAtMillis);
+  const facts = await createPaymentFacts(
+    "received",
+    payment,
+    Math.max(soldAtMillis, stored.storedAtMillis),
+  );
   if (payment.amount !== stored.request.amount) {
     return { ...facts, acknowledgedStatus: "request_mismatch" };
   }

@@ -15,6 +15,8 @@ import {
   sendSyncRequest,
   SIGNATURE_LIFETIME_MILLIS,
 } from "./gateway.js";
+import { isReturnable } from "./payment-record.js";
+import { mayRefund } from "./refunds.js";
 import { EMPTY_BUNDLE, importBundle, readPacketsByDigest } from "./relay.js";
 import {
   getStatementPosition,
@@ -58,6 +60,8 @@ export class SyncSession {
   #onProgress;
   /** @type {Set<string>} */
   #sentDigests = new Set();
+  /** @type {[digest: string, packet: Bytes][]} */
+  #declinedPackets = [];
   /** @type {SyncBalance | undefined} */
   #funds;
   /** @type {GatewayError | undefined} the refusal of the latest section, or of its statement */
@@ -89,6 +93,21 @@ export class SyncSession {
 
   async uploadNewPackets() {
     if (await this.#hasUnsentPackets()) await this.exchangeMessages();
+  }
+
+  /**
+   * Uploads the payments that this phone has declined, so that it can refund them. Otherwise their
+   * amounts would stay in the payers' escrow until the deadline. No relay ever gets these packets.
+   */
+  async uploadDeclinedPayments() {
+    if (!mayRefund(await this.#store.readContext())) return;
+    const declined = await this.#store.database.getAllFromIndex("payments", "state", "declined");
+    this.#declinedPackets = declined
+      .filter(isReturnable)
+      .flatMap(({ packetDigest, packet }) =>
+        packetDigest && packet ? [[packetDigest, packet]] : [],
+      );
+    if (this.#declinedPackets.length > 0) await this.exchangeMessages();
   }
 
   /** Reads the rest of the statement, which needs every shard. */
@@ -216,7 +235,7 @@ export class SyncSession {
   }
 
   async #listUnsentPackets() {
-    const packets = [...(await readPacketsByDigest(this.#store))];
+    const packets = [...(await readPacketsByDigest(this.#store)), ...this.#declinedPackets];
     return packets.filter(([digest]) => !this.#sentDigests.has(digest));
   }
 

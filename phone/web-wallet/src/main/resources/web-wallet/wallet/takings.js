@@ -1,7 +1,7 @@
 /** Totals by day in the phone's time zone. A sale counts on its day, and a refund on its own. */
 
 import { sumAmounts } from "./money.js";
-import { isCounted, isPending } from "./payment-record.js";
+import { isCounted, isPending, isUnscanned } from "./payment-record.js";
 import { listPaymentsSince } from "./payments.js";
 
 /** @import { PaymentRecord, RefundRecord } from "../../../types/schema.js" */
@@ -18,7 +18,7 @@ export function getStartOfDay(timeMillis) {
 
 /**
  * Returns the payments and refunds at or after `startMillis`, oldest first. A refund has the time
- * of the bank's statement, or `nowMillis` while it is queued.
+ * when this phone made it, or else that of the bank's statement.
  * @param {import("./store.js").Store} store
  * @param {number} startMillis
  * @param {number} nowMillis
@@ -28,7 +28,7 @@ export async function listPostingsSince(store, startMillis, nowMillis) {
   /** @type {Posting[]} */
   const postings = records.map((record) => ({ timeMillis: record.soldAtMillis, record }));
   for (const refund of await store.database.getAll("refunds")) {
-    const timeMillis = refund.paidAtMillis ?? nowMillis;
+    const timeMillis = refund.madeAtMillis ?? refund.paidAtMillis ?? nowMillis;
     if (refund.state === "refused" || timeMillis < startMillis) continue;
     const record = await store.database.get("payments", refund.paymentId);
     if (record) postings.push({ timeMillis, record, refund });
@@ -56,9 +56,17 @@ export function computeTakings(postings) {
   const days = groupRecords(counted, ({ timeMillis }) => getStartOfDay(timeMillis));
   return days.reverse().map(([dayMillis, dayPostings]) => {
     const sales = dayPostings.filter(({ refund }) => !refund);
+    const unscannedIds = new Set(
+      sales.filter(({ record }) => isUnscanned(record)).map(({ record }) => record.paymentId),
+    );
     return {
       dayMillis,
-      saleCount: sales.length,
+      // Any number of customers can pay one code, but it is one sale.
+      saleCount: new Set(sales.map(({ record }) => record.payment.requestId)).size,
+      unscannedAmount: sumAmounts(
+        dayPostings.filter(({ record }) => unscannedIds.has(record.paymentId)),
+        getPostedAmount,
+      ),
       netAmount: sumAmounts(dayPostings, getPostedAmount),
       pendingAmount: sumAmounts(
         sales.filter(({ record }) => isPending(record)),

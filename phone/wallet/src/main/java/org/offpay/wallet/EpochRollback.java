@@ -115,7 +115,7 @@ record EpochRollback(StoreTransaction rows) {
         .scanAll(rows)
         .filter(refund -> refund.timeMillis() >= epoch.restoredToMillis())
         .forEach(this::withdrawRefund);
-    Schema.PAYMENTS.scanAll(rows).forEach(record -> reopenPayment(record, epoch));
+    new PaymentHistory(rows).scanPayments().forEach(record -> reopenPayment(record, epoch));
     Schema.ALLOWANCES.scanAll(rows).filter(record -> !record.spendable()).forEach(this::resetUsage);
   }
 
@@ -123,8 +123,8 @@ record EpochRollback(StoreTransaction rows) {
   private void resetUsage(AllowanceRecord allowance) {
     AllowanceId id = allowance.getTerms().id();
     LongSummaryStatistics amounts =
-        Schema.PAYMENTS
-            .scanAll(rows)
+        new PaymentHistory(rows)
+            .scanPayments()
             .map(PaymentRecord::getPayment)
             .filter(payment -> payment.allowanceId().equals(id))
             .mapToLong(Payment::amount)

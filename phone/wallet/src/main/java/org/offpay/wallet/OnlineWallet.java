@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.offpay.api.ApiException;
 import org.offpay.api.Currency;
+import org.offpay.api.ErrorCode;
 import org.offpay.api.Problem;
 import org.offpay.api.bank.EnrolmentCode;
 import org.offpay.api.history.Cursor;
@@ -270,7 +271,7 @@ public final class OnlineWallet {
 
   /**
    * Uploads the pending payments, finishes an interrupted load or refund, reconciles the payments
-   * with the statement, and refunds the declined ones that settled. It also refreshes the bank's
+   * with the statement, and settles and refunds the declined ones. It also refreshes the bank's
    * keys, terms and time, the payee certificate, the allowances with their tickets, and the deny
    * list.
    */
@@ -291,7 +292,8 @@ public final class OnlineWallet {
       recovery.handleRefusal(e);
       throw e;
     }
-    SyncResult.ResumedWrite resumedWrite = writes.resumeAllWrites();
+    UnavailableShards unavailable = new UnavailableShards();
+    SyncResult.ResumedWrite resumedWrite = writes.resumeAllWrites(unavailable);
     if (resumedWrite != SyncResult.ResumedWrite.NONE) {
       // A load may have signed unloads, and a copy of this wallet may have used its allowance.
       exchangeEverything(carrier, changed).requireAnswer();
@@ -300,10 +302,12 @@ public final class OnlineWallet {
     List<Problem> refundRefusals = recovery.repeatRefunds();
     DeviceDeclines declines = new DeviceDeclines(device, client);
     if (mayRefund()) {
-      refundRefusals.addAll(sendDueRefunds(changed::add));
+      uploader.uploadDeclinedPayments();
+      refundRefusals.addAll(sendDueRefunds(unavailable, changed::add));
     } else {
       declines.reportDueRefunds();
     }
+    unavailable.throwIfAnyFailed();
     changed.removeIf(record -> record.awaitsVerdict() && !record.onStatement());
     return new SyncResult(changed, resumedWrite, refundRefusals, declines.listDeclines());
   }
@@ -469,21 +473,30 @@ public final class OnlineWallet {
   }
 
   /** Passes each refunded payment to {@code onRefunded}, and returns the bank's refusals. */
-  private List<Problem> sendDueRefunds(Consumer<PaymentRecord> onRefunded) throws IOException {
+  private List<Problem> sendDueRefunds(
+      UnavailableShards unavailable, Consumer<PaymentRecord> onRefunded) throws IOException {
     List<Problem> refusals = new ArrayList<>();
     for (PaymentRecord record :
         device.store().runTransaction(rows -> new PaymentHistory(rows).listDueRefunds())) {
       BankWrite.Refund refund =
           planRefund(
               RefundRequest.of(record.getPayment(), record.getRefundDue()), /* isDeclined= */ true);
+      if (unavailable.shouldSkip(refund.request())
+          || writes.hasUnansweredRefund(record.computeId())) {
+        continue;
+      }
       try {
         sendRefund(refund);
         onRefunded.accept(readAgain(record));
       } catch (ApiException e) {
-        if (!WriteSender.isDefiniteRefusal(refund, e)) {
+        if (e.hasCode(ErrorCode.UNAVAILABLE)) {
+          unavailable.recordFailure(refund.request(), e);
+          writes.deferUnansweredRefund();
+        } else if (WriteSender.isDefiniteRefusal(refund, e)) {
+          refusals.add(e.getProblem());
+        } else {
           throw e;
         }
-        refusals.add(e.getProblem());
       }
     }
     return refusals;

@@ -128,7 +128,10 @@ final class Payee {
         .filter(request -> request.amount() == payment.amount())
         .isPresent()) {
       // Any other amount is always declined, and enters the totals only if the statement lists it.
-      storeDecline(createRecord(proof.payment()), status);
+      PaymentRecord record = createRecord(proof.payment());
+      // The payee uploads a valid payment that she has declined, in order to refund it.
+      boolean isValid = checkProof(proof) == AcceptanceStatus.ACCEPTED;
+      storeDecline(isValid ? addPacket(record, proof) : record, status);
     }
     return status;
   }
@@ -136,13 +139,25 @@ final class Payee {
   /** The table "The payee accepts" of docs/integration/protocol.md, after its first row. */
   private AcceptanceStatus checkPayment(PaymentProof proof) {
     Payment payment = proof.payment().payment();
-    Allowance allowance = proof.terms();
     if (requests.isCancelled(payment.requestId())) {
       return AcceptanceStatus.REQUEST_CANCELLED;
     }
     if (history.findByRequest(payment.requestId()).isPresent()) {
       return AcceptanceStatus.REQUEST_ALREADY_PAID;
     }
+    AcceptanceStatus status = checkProof(proof);
+    return status == AcceptanceStatus.ACCEPTED
+            && payment.amount() > getPayerLimit(rows) - history.getUnsettledAmount(payment.payer())
+        ? AcceptanceStatus.PAYER_LIMIT_EXCEEDED
+        : status;
+  }
+
+  /**
+   * Returns {@code ACCEPTED} if the bank should settle the payment, whatever became of its sale.
+   */
+  private AcceptanceStatus checkProof(PaymentProof proof) {
+    Payment payment = proof.payment().payment();
+    Allowance allowance = proof.terms();
     if (!proof.verifyChain(device.crypto(), keys)) {
       return AcceptanceStatus.INVALID_SIGNATURE;
     }
@@ -152,14 +167,13 @@ final class Payee {
     if (isExpired(allowance, payment)) {
       return AcceptanceStatus.EXPIRED;
     }
-    if (getUsage(allowance).conflictsWith(allowance, payment)) {
+    if (history.isSerialSettled(payment)
+        || getUsage(allowance)
+            .conflictsWith(allowance, payment, history.getUnacceptedAmount(allowance.id()))) {
       return AcceptanceStatus.DOUBLE_SPEND;
     }
     if (new DenyListStore(device, rows).isDenied(allowance.id())) {
       return AcceptanceStatus.ALLOWANCE_DENIED;
-    }
-    if (payment.amount() > getPayerLimit(rows) - history.getUnsettledAmount(payment.payer())) {
-      return AcceptanceStatus.PAYER_LIMIT_EXCEEDED;
     }
     return AcceptanceStatus.ACCEPTED;
   }
@@ -200,14 +214,14 @@ final class Payee {
         rows,
         allowance.id(),
         getUsage(allowance).withPayment(allowance, proof.payment().payment()));
-    history.putPayment(
-        record
-            .withAcceptanceStatus(AcceptanceStatus.ACCEPTED)
-            .withPacket(
-                proof.sealPacket(device.crypto(), keys.getBankId()),
-                allowance.uploadDeadlineMillis()));
+    history.putPayment(addPacket(record, proof).withAcceptanceStatus(AcceptanceStatus.ACCEPTED));
     // The receipt will probably be signed by the payer's newer key.
     new VerdictApplier(device, rows).addKeys(proof.listCertificates(), List.of());
+  }
+
+  private PaymentRecord addPacket(PaymentRecord record, PaymentProof proof) {
+    return record.withPacket(
+        proof.sealPacket(device.crypto(), keys.getBankId()), proof.terms().uploadDeadlineMillis());
   }
 
   private ReceivedUsage getUsage(Allowance allowance) {

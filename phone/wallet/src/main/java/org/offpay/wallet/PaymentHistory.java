@@ -5,11 +5,17 @@ import static java.util.stream.Collectors.toList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.offpay.protocol.AllowanceId;
 import org.offpay.protocol.DisplayNames;
+import org.offpay.protocol.Outcome;
 import org.offpay.protocol.PacketDigest;
+import org.offpay.protocol.Payment;
 import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.RequestId;
 import org.offpay.protocol.SignedPayment;
+import org.offpay.protocol.Verdict;
 import org.offpay.protocol.VerdictSubject;
 import org.offpay.protocol.WalletId;
 import org.offpay.protocol.peer.AcceptanceStatus;
@@ -17,6 +23,8 @@ import org.offpay.wallet.store.StoreTransaction;
 
 /** The payment records, and the indexes and totals that change with them. */
 record PaymentHistory(StoreTransaction rows) {
+  private static final int SCAN_PAGE_SIZE = 1000;
+
   /** Returns a record with the next number and no facts, for {@link #putPayment}. */
   PaymentRecord createRecord(Direction direction, SignedPayment payment, String payeeName) {
     long number = Schema.PAYMENT_COUNT.find(rows).orElse(0L) + 1;
@@ -58,6 +66,14 @@ record PaymentHistory(StoreTransaction rows) {
         .collect(toList());
   }
 
+  /** Returns all records, and holds one page of them in memory at a time. */
+  Stream<PaymentRecord> scanPayments() {
+    long count = Schema.PAYMENT_COUNT.find(rows).orElse(0L);
+    return LongStream.range(0, (count + SCAN_PAGE_SIZE - 1) / SCAN_PAGE_SIZE)
+        .boxed()
+        .flatMap(page -> listNewestFirst(count - page * SCAN_PAGE_SIZE, SCAN_PAGE_SIZE).stream());
+  }
+
   List<PaymentRecord> listPending() {
     return Schema.PENDING_PAYMENTS
         .scanAll(rows)
@@ -73,6 +89,24 @@ record PaymentHistory(StoreTransaction rows) {
     return Schema.DUE_REFUNDS.scanAll(rows).map(this::getPayment).collect(toList());
   }
 
+  List<PaymentRecord> listReturnable() {
+    return Schema.RETURNABLE_PAYMENTS.scanAll(rows).map(this::getPayment).collect(toList());
+  }
+
+  /** Brings the sums of a store of version 2 up to date. */
+  void upgradeSums() {
+    scanPayments()
+        .filter(record -> record.direction() == Direction.RECEIVED)
+        .forEach(
+            record -> {
+              Payment payment = record.getPayment();
+              if (isExpired(record)) {
+                addToSum(Schema.UNSETTLED_BY_PAYER, payment.payer(), -payment.amount());
+              }
+              addToUnacceptedSums(record, payment.amount());
+            });
+  }
+
   WalletSummary.Totals getTotals(Direction direction) {
     WalletTable<PaymentState, Long> totals = selectTotals(direction);
     return new WalletSummary.Totals(
@@ -84,9 +118,25 @@ record PaymentHistory(StoreTransaction rows) {
         getSum(Schema.REFUND_DUE_TOTALS, direction));
   }
 
-  /** Returns the sum of the pending and the rejected payments from {@code payer}. */
+  /**
+   * Returns the sum of the pending and the rejected payments from {@code payer}, unless expired.
+   */
   long getUnsettledAmount(WalletId payer) {
     return getSum(Schema.UNSETTLED_BY_PAYER, payer);
+  }
+
+  /**
+   * Returns whether an unscanned or declined payment has settled under {@code payment}'s serial.
+   */
+  boolean isSerialSettled(Payment payment) {
+    return getSum(Schema.UNACCEPTED_BY_SERIAL, payment) > 0;
+  }
+
+  /**
+   * Returns the sum of the unscanned and declined payments that have settled under an allowance.
+   */
+  long getUnacceptedAmount(AllowanceId allowanceId) {
+    return getSum(Schema.UNACCEPTED_BY_ALLOWANCE, allowanceId);
   }
 
   private PaymentRecord getPayment(PaymentId id) {
@@ -104,6 +154,9 @@ record PaymentHistory(StoreTransaction rows) {
     if (isReceived && record.getRefundDue() > 0) {
       Schema.DUE_REFUNDS.put(rows, id, id);
     }
+    if (record.isReturnable()) {
+      Schema.RETURNABLE_PAYMENTS.put(rows, id, id);
+    }
     addToTotals(record, 1);
   }
 
@@ -113,6 +166,9 @@ record PaymentHistory(StoreTransaction rows) {
     }
     if (record.getRefundDue() > 0) {
       Schema.DUE_REFUNDS.delete(rows, id);
+    }
+    if (record.isReturnable()) {
+      Schema.RETURNABLE_PAYMENTS.delete(rows, id);
     }
     addToTotals(record, -1);
   }
@@ -126,9 +182,28 @@ record PaymentHistory(StoreTransaction rows) {
     addToSum(Schema.REFUNDED_TOTALS, record.direction(), sign * record.refundedAmount());
     addToSum(Schema.REFUND_DUE_TOTALS, record.direction(), sign * record.getRefundDue());
     boolean isUnsettled = record.state().isPending() || record.state() == PaymentState.REJECTED;
-    if (record.direction() == Direction.RECEIVED && isUnsettled) {
+    if (record.direction() == Direction.RECEIVED && isUnsettled && !isExpired(record)) {
       addToSum(Schema.UNSETTLED_BY_PAYER, record.getPayment().payer(), change);
     }
+    addToUnacceptedSums(record, change);
+  }
+
+  private void addToUnacceptedSums(PaymentRecord record, long change) {
+    if (record.isUnscanned()
+        || (record.direction() == Direction.RECEIVED
+            && record.isDeclined()
+            && record.state() != PaymentState.DECLINED)) {
+      addToSum(Schema.UNACCEPTED_BY_SERIAL, record.getPayment(), change);
+      addToSum(Schema.UNACCEPTED_BY_ALLOWANCE, record.getPayment().allowanceId(), change);
+    }
+  }
+
+  /** A payment that reached the bank too late says nothing about its payer. */
+  private static boolean isExpired(PaymentRecord record) {
+    Verdict verdict = record.verdict();
+    return record.state() == PaymentState.REJECTED
+        && verdict != null
+        && verdict.outcome() == Outcome.EXPIRED;
   }
 
   private <K> void addToSum(WalletTable<K, Long> sums, K key, long change) {

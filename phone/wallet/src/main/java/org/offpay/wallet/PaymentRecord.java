@@ -73,6 +73,11 @@ public record PaymentRecord(
     return verdict == null && !isDeclined() && packet.length > 0;
   }
 
+  /** Returns whether this payee holds the packet of a declined payment that has not settled. */
+  boolean isReturnable() {
+    return direction == Direction.RECEIVED && state() == PaymentState.DECLINED && packet.length > 0;
+  }
+
   PaymentRecord withAcceptanceStatus(AcceptanceStatus status) {
     return new PaymentRecord(
         number,

@@ -1,11 +1,16 @@
 package org.offpay.wallet;
 
 import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toSet;
 
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.offpay.client.SyncClient;
+import org.offpay.protocol.PacketDigest;
+import org.offpay.protocol.Verdict;
+import org.offpay.protocol.VerdictSubject;
 
 /** Uploads a wallet's own packets and stores their verdicts. */
 record PaymentUploader(Wallet wallet, SyncClient client, AllowanceRefresher allowances) {
@@ -21,6 +26,34 @@ record PaymentUploader(Wallet wallet, SyncClient client, AllowanceRefresher allo
       decided.addAll(uploadPayments(resealed));
     }
     return decided;
+  }
+
+  /**
+   * Uploads the payments that this payee has declined, so that she can refund them. Otherwise their
+   * amounts would stay in the payers' escrow until the deadline. No relay ever gets these packets.
+   */
+  void uploadDeclinedPayments() throws IOException {
+    Device device = wallet.getDevice();
+    List<PaymentRecord> declined =
+        device.store().runTransaction(rows -> new PaymentHistory(rows).listReturnable());
+    if (declined.isEmpty()) {
+      return;
+    }
+    WalletSync sync = new WalletSync(wallet, allowances, WalletSync.Goal.VERDICTS);
+    sync.run(client, declined.stream().map(PaymentRecord::packet).collect(toList()));
+    Set<VerdictSubject> decided =
+        sync.listVerdicts().stream().map(Verdict::subject).collect(toSet());
+    // A declined payment stores no verdict but a receipt, so any other only ends its uploads.
+    device.updateStore(
+        rows -> {
+          PaymentHistory history = new PaymentHistory(rows);
+          for (PaymentRecord record : history.listReturnable()) {
+            if (decided.contains(record.computeId())
+                || decided.contains(PacketDigest.compute(record.packet()))) {
+              history.putPayment(record.withPacket(new byte[0], record.uploadDeadlineMillis()));
+            }
+          }
+        });
   }
 
   /**

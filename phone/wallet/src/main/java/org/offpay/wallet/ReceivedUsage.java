@@ -18,10 +18,10 @@ record ReceivedUsage(long amount, BigInteger serialBits, boolean hasRejection) {
   /**
    * Returns whether {@code payment}, which is within {@code allowance} alone, is a double spend.
    */
-  boolean conflictsWith(Allowance allowance, Payment payment) {
+  boolean conflictsWith(Allowance allowance, Payment payment, long unacceptedAmount) {
     return hasRejection
         || serialBits.testBit(getSerialIndex(allowance, payment))
-        || payment.amount() > allowance.ceiling() - amount;
+        || payment.amount() > allowance.ceiling() - amount - unacceptedAmount;
   }
 
   ReceivedUsage withPayment(Allowance allowance, Payment payment) {

@@ -17,6 +17,7 @@ import org.offpay.protocol.DenyList;
 import org.offpay.protocol.PacketDigest;
 import org.offpay.protocol.PayeeAddress;
 import org.offpay.protocol.PayeeCertificate;
+import org.offpay.protocol.Payment;
 import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.RequestId;
 import org.offpay.protocol.WalletId;
@@ -32,7 +33,7 @@ import org.offpay.protocol.sync.SyncRequest;
 
 /** Everything that a wallet stores. A change to a prefix or an encoding needs a new version. */
 final class Schema {
-  static final long VERSION = 2;
+  static final long VERSION = 3;
 
   static final Cell<Long> FORMAT_VERSION = createLongCell(0);
   static final Cell<PayeeCertificate> CERTIFICATE =
@@ -159,6 +160,19 @@ final class Schema {
   static final WalletTable<WalletId, Long> UNSETTLED_BY_PAYER =
       createSums(38, payer -> encodeLong(payer.value()));
   static final WalletTable<PaymentId, PaymentId> DUE_REFUNDS = createIndex(39, PaymentId::toBytes);
+  static final WalletTable<PaymentId, PaymentId> RETURNABLE_PAYMENTS =
+      createIndex(43, PaymentId::toBytes);
+  // Of the received payments that have reached the bank, and that RECEIVED_USAGE lacks.
+  static final WalletTable<Payment, Long> UNACCEPTED_BY_SERIAL =
+      createSums(
+          44,
+          payment ->
+              new ByteWriter()
+                  .writeBytes(payment.allowanceId().toBytes())
+                  .writeInt64(payment.serial())
+                  .toBytes());
+  static final WalletTable<AllowanceId, Long> UNACCEPTED_BY_ALLOWANCE =
+      createSums(45, AllowanceId::toBytes);
   static final WalletTable<Direction, Long> REFUNDED_TOTALS =
       createSums(40, Schema::encodeDirection);
   static final WalletTable<Direction, Long> REFUND_DUE_TOTALS =

@@ -16,6 +16,13 @@ final class StoreMigration {
   /** Does nothing to an empty or current store, and refuses one of a later release. */
   static void upgradeStore(Device device, StoreTransaction rows) {
     long version = Schema.FORMAT_VERSION.find(rows).orElse(Schema.VERSION);
+    if (version == Schema.VERSION) {
+      return;
+    }
+    if (version < 1 || version > Schema.VERSION) {
+      throw new IllegalStateException(
+          "wallet store has unsupported version " + version + ", expected " + Schema.VERSION);
+    }
     if (version == 1) {
       Schema.PAYMENTS
           .withParser(StoreMigration::readVersion1Payment)
@@ -25,11 +32,11 @@ final class StoreMigration {
           .withParser(StoreMigration::readVersion1Allowance)
           .scanAll(rows)
           .forEach(record -> Schema.ALLOWANCES.put(rows, record.getTerms().id(), record));
-      Schema.FORMAT_VERSION.put(rows, Schema.VERSION);
+    }
+    new PaymentHistory(rows).upgradeSums();
+    Schema.FORMAT_VERSION.put(rows, Schema.VERSION);
+    if (version == 1) {
       new VerdictApplier(device, rows).reopenVoidVerdicts();
-    } else if (version != Schema.VERSION) {
-      throw new IllegalStateException(
-          "wallet store has unsupported version " + version + ", expected " + Schema.VERSION);
     }
   }
 

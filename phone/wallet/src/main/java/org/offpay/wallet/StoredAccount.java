@@ -26,6 +26,7 @@ import org.offpay.protocol.SignedAllowance;
 import org.offpay.protocol.WalletId;
 import org.offpay.protocol.WalletKey;
 import org.offpay.protocol.keys.BankKeys;
+import org.offpay.protocol.keys.KeyPurpose;
 import org.offpay.protocol.sync.SyncStatus;
 import org.offpay.wallet.WalletException.Code;
 import org.offpay.wallet.store.StoreTransaction;
@@ -177,6 +178,8 @@ record StoredAccount(Device device, StoreTransaction rows) {
         Schema.ALLOWANCES
             .scanAll(rows)
             .filter(record -> nowMillis <= record.getTerms().uploadDeadlineMillis())
+            // Until the bank has signed it again, no payee accepts it.
+            .map(record -> hasRevokedKey(record) ? record.withoutSpending() : record)
             .sorted(Comparator.comparingLong(record -> record.getTerms().expiresAtMillis()))
             .collect(toList());
     PaymentHistory history = new PaymentHistory(rows);
@@ -186,6 +189,12 @@ record StoredAccount(Device device, StoreTransaction rows) {
         history.getTotals(Direction.SENT),
         history.getTotals(Direction.RECEIVED),
         Payee.getPayerLimit(rows));
+  }
+
+  private boolean hasRevokedKey(AllowanceRecord record) {
+    return Schema.BANK_KEYS
+        .get(rows)
+        .isRevoked(KeyPurpose.SIGNING, record.signedAllowance().signingKeyId());
   }
 
   /** A bank may change its currency until its first deposit, so no stored payment is affected. */
@@ -273,8 +282,8 @@ record StoredAccount(Device device, StoreTransaction rows) {
   }
 
   private Stream<PaymentRecord> scanPayments(AllowanceId id) {
-    return Schema.PAYMENTS
-        .scanAll(rows)
+    return new PaymentHistory(rows)
+        .scanPayments()
         .filter(record -> record.getPayment().allowanceId().equals(id));
   }
 

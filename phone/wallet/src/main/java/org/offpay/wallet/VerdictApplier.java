@@ -116,8 +116,8 @@ record VerdictApplier(Device device, StoreTransaction rows) {
 
   /** A stolen key can sign a verdict on a payment that never reached the bank. */
   private void discardRevokedVerdicts(BankKeys keys) {
-    Schema.PAYMENTS
-        .scanAll(rows)
+    new PaymentHistory(rows)
+        .scanPayments()
         .filter(record -> hasRevokedVerdict(record, keys))
         .forEach(record -> new PaymentHistory(rows).putPayment(record.withVerdict(null)));
   }
@@ -125,8 +125,8 @@ record VerdictApplier(Device device, StoreTransaction rows) {
   /** Seals the payments that have lost their verdict again, if a sealing key is available. */
   private void sealMissingPackets() {
     long nowMillis = new BankClock(device.clock(), rows).estimateTimeMillis();
-    Schema.PAYMENTS
-        .scanAll(rows)
+    new PaymentHistory(rows)
+        .scanPayments()
         .filter(record -> needsPacket(record, nowMillis))
         .forEach(this::replacePacket);
   }

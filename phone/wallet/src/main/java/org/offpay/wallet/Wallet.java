@@ -181,7 +181,9 @@ public final class Wallet {
     device.updateStore(rows -> new VerdictApplier(device, rows).addKeys(certificates, revocations));
   }
 
-  /** Caps the sum of the pending and rejected payments that this wallet holds from one payer. */
+  /**
+   * Caps the sum of one payer's pending and rejected payments, except those rejected as expired.
+   */
   public void setPayerLimit(long amount) {
     Protocol.requireRange("payer limit", amount, 0, NO_PAYER_LIMIT);
     device.updateStore(rows -> Schema.PAYER_LIMIT.put(rows, amount));

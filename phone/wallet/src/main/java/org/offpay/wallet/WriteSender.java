@@ -17,6 +17,7 @@ import org.offpay.api.wallet.RefundId;
 import org.offpay.api.wallet.RefundRequest;
 import org.offpay.api.wallet.RefundResult;
 import org.offpay.client.WalletClient;
+import org.offpay.protocol.PaymentId;
 import org.offpay.wallet.BankWrite.Operation;
 import org.offpay.wallet.WalletException.Code;
 import org.offpay.wallet.store.StoreTransaction;
@@ -115,33 +116,56 @@ record WriteSender(
     if (!unanswered.isPresent()) {
       return SyncResult.ResumedWrite.NONE;
     }
-    BankWrite write = unanswered.get();
-    try {
-      return resumeWrite(write);
-    } catch (ApiException e) {
-      if (!write.operation().hasId() || !e.hasCode(ErrorCode.UNAVAILABLE)) {
-        throw e;
-      }
-      device.updateStore(
-          rows -> {
-            if (deleteUnansweredWrite(rows, write)) {
-              Schema.DEFERRED_REFUNDS.put(rows, write, write);
-            }
-          });
-      return SyncResult.ResumedWrite.NONE;
-    }
+    return resumeOrDefer(unanswered.get(), new UnavailableShards());
   }
 
   /** Also resumes the deferred refunds. The result is {@code REFUSED} if any write is. */
-  SyncResult.ResumedWrite resumeAllWrites() throws IOException {
+  SyncResult.ResumedWrite resumeAllWrites(UnavailableShards unavailable) throws IOException {
     SyncResult.ResumedWrite result = SyncResult.ResumedWrite.NONE;
     for (BankWrite write : readUnansweredWrites()) {
-      SyncResult.ResumedWrite next = resumeWrite(write);
-      if (result != SyncResult.ResumedWrite.REFUSED) {
+      SyncResult.ResumedWrite next = resumeOrDefer(write, unavailable);
+      if (result != SyncResult.ResumedWrite.REFUSED && next != SyncResult.ResumedWrite.NONE) {
         result = next;
       }
     }
     return result;
+  }
+
+  /** Moves the unanswered refund aside, after it has failed because a shard is unavailable. */
+  void deferUnansweredRefund() {
+    device.updateStore(
+        rows ->
+            Schema.UNANSWERED_WRITE
+                .find(rows)
+                .filter(write -> write.operation().hasId())
+                .ifPresent(
+                    write -> {
+                      Schema.UNANSWERED_WRITE.delete(rows);
+                      Schema.DEFERRED_REFUNDS.put(rows, write, write);
+                    }));
+  }
+
+  boolean hasUnansweredRefund(PaymentId paymentId) {
+    return readUnansweredWrites().stream().anyMatch(write -> write.isRefundOf(paymentId));
+  }
+
+  private SyncResult.ResumedWrite resumeOrDefer(BankWrite write, UnavailableShards unavailable)
+      throws IOException {
+    if (!(write.operation() instanceof BankWrite.Refund refund) || !refund.hasId()) {
+      return resumeWrite(write);
+    }
+    try {
+      if (!unavailable.shouldSkip(refund.request())) {
+        return resumeWrite(write);
+      }
+    } catch (ApiException e) {
+      if (!e.hasCode(ErrorCode.UNAVAILABLE)) {
+        throw e;
+      }
+      unavailable.recordFailure(refund.request(), e);
+      deferUnansweredRefund();
+    }
+    return SyncResult.ResumedWrite.NONE;
   }
 
   static List<BankWrite> listUnansweredWrites(StoreTransaction rows) {

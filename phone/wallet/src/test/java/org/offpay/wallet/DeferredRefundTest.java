@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -42,5 +43,25 @@ class DeferredRefundTest {
     assertThat(seller.online.synchronize().resumedWrite()).isEqualTo(SyncResult.ResumedWrite.NONE);
     assertThat(bank.getBalanceChange(seller.wallet.getId())).isEqualTo(70);
     assertThat(seller.online.refundPayment(paymentId, 30).refundedTotal()).isEqualTo(60);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void synchronize_oneDueRefundUnavailable_paysTheOtherAndLaterEachOnce(int unavailableIndex)
+      throws IOException {
+    List<TestPhone> payers = List.of(payer, new TestPhone(bank, "Second payer"));
+    seller.wallet.setPayerLimit(0);
+    for (TestPhone phone : payers) {
+      phone.loadAmount(600);
+      phone.payAmount(seller, 100);
+    }
+    bank.ledger.unavailablePayer = payers.get(unavailableIndex).wallet.getId();
+
+    assertThatThrownBy(seller.online::synchronize).hasMessageContaining("shard is down");
+    assertThat(bank.getBalanceChange(seller.wallet.getId())).isEqualTo(100);
+
+    bank.ledger.unavailablePayer = null;
+    assertThat(seller.online.synchronize().refundRefusals()).isEmpty();
+    assertThat(bank.getBalanceChange(seller.wallet.getId())).isZero();
   }
 }

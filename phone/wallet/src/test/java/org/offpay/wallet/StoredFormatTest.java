@@ -50,6 +50,32 @@ class StoredFormatTest {
   }
 
   @Test
+  void open_version2WithAnExpiredPayment_removesItFromThePayersSum() throws IOException {
+    try (TestBank bank = new TestBank()) {
+      TestPhone payer = new TestPhone(bank, "Payer");
+      TestPhone seller = new TestPhone(bank, "Seller");
+      payer.loadAmount(1_000);
+      payer.payAmount(seller, 300);
+      bank.advanceTime(9 * TestBank.DAY_MILLIS);
+      seller.online.synchronize();
+      payer.loadAmount(1_000);
+      payer.payAmount(seller, 50);
+      seller.device.updateStore(
+          rows -> {
+            Schema.FORMAT_VERSION.put(rows, 2L);
+            Schema.UNSETTLED_BY_PAYER.put(rows, payer.wallet.getId(), 350L);
+          });
+
+      Wallet.open(seller.device)
+          .getDevice()
+          .updateStore(
+              rows ->
+                  assertThat(new PaymentHistory(rows).getUnsettledAmount(payer.wallet.getId()))
+                      .isEqualTo(50));
+    }
+  }
+
+  @Test
   void open_version1_readsUnfinishedOperations() {
     Wallet wallet = TestPhone.openWallet("Payer", store);
     Payment sent = wallet.listPayments(3, 1).get(0).getPayment();

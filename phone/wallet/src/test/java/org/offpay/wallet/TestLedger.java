@@ -141,6 +141,10 @@ final class TestLedger {
     if (allowance == null) {
       return Outcome.FORGED;
     }
+    if (clock.getAsLong() > allowance.uploadDeadlineMillis()
+        && !payment.equals(decidedBySerial.get(payment.serial()))) {
+      return Outcome.EXPIRED;
+    }
     if (decidedBySerial.putIfAbsent(payment.serial(), payment) == null
         && Arrays.stream(listSettledAmounts(allowance.id())).sum() + payment.amount()
             <= allowance.ceiling()) {
@@ -165,8 +169,11 @@ final class TestLedger {
   /** Fails each refund as a gateway does while the payer's shard is down. */
   volatile boolean areRefundsUnavailable;
 
+  /** Fails only the refunds to this wallet. */
+  volatile WalletId unavailablePayer;
+
   synchronized RefundResult refundPayment(WalletId payee, RefundRequest request) {
-    if (areRefundsUnavailable) {
+    if (areRefundsUnavailable || request.payer().equals(unavailablePayer)) {
       throw new ApiException(ErrorCode.UNAVAILABLE, "the payer's shard is down");
     }
     PaymentId id = request.paymentId();

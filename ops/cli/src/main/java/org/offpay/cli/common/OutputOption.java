@@ -34,6 +34,10 @@ public final class OutputOption {
     output.flush();
   }
 
+  public boolean isJson() {
+    return json;
+  }
+
   /** Returns one line of JSON for each of {@code values}. */
   public static String formatJsonLines(List<?> values) {
     return values.stream()

@@ -30,6 +30,13 @@ public final class TextTable {
     return this;
   }
 
+  /** Formats and removes the rows so far. Later rows get columns that are at least as wide. */
+  public String drainRows() {
+    String text = toString();
+    rows.clear();
+    return text;
+  }
+
   /** Returns the header and the rows, each ended by a newline. */
   @Override
   public String toString() {

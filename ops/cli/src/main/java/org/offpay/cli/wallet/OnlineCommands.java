@@ -3,7 +3,6 @@ package org.offpay.cli.wallet;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -20,6 +19,7 @@ import org.offpay.api.wallet.Decline;
 import org.offpay.api.wallet.RefundRequest;
 import org.offpay.api.wallet.RefundResult;
 import org.offpay.cli.common.DebitCall;
+import org.offpay.cli.common.TextTable;
 import org.offpay.protocol.Allowance;
 import org.offpay.protocol.DisplayNames;
 import org.offpay.protocol.PaymentId;
@@ -40,7 +40,6 @@ import picocli.CommandLine.Parameters;
 
 /** The commands that need the bank. */
 final class OnlineCommands {
-  private static final int STATEMENT_PAGE_SIZE = 1000;
   private static final String REPEAT_NOTICE =
       "This call repeated an earlier one, and the money has moved only once. To move it a second"
           + " time, run the command again.";
@@ -302,22 +301,26 @@ final class OnlineCommands {
 
     private RefundRequest findInStatement(OnlineWallet online) throws IOException {
       PaymentId paymentId = PaymentId.parse(payment);
-      return readStatement(online).entries().stream()
-          .filter(
-              entry ->
-                  (entry.type() == EventType.PAYMENT
-                          || (entry.type() == EventType.COMPENSATION && entry.serial() != null))
-                      && entry.balanceChange() > 0
-                      && entry.reference().equals(paymentId.toString()))
-          .map(
-              entry ->
-                  new RefundRequest(
-                      requireNonNull(entry.counterparty()),
-                      requireNonNull(entry.serial()),
-                      paymentId,
-                      entry.amount()))
-          .findFirst()
-          .orElseThrow(this::createNotFoundError);
+      for (StatementPage page = online.getStatement(null, PagePrinter.PAGE_SIZE);
+          page != null;
+          page = readNextPage(online, page)) {
+        for (StatementEntry entry : page.entries()) {
+          if (isSale(entry) && entry.reference().equals(paymentId.toString())) {
+            return new RefundRequest(
+                requireNonNull(entry.counterparty()),
+                requireNonNull(entry.serial()),
+                paymentId,
+                entry.amount());
+          }
+        }
+      }
+      throw createNotFoundError();
+    }
+
+    private static boolean isSale(StatementEntry entry) {
+      return entry.balanceChange() > 0
+          && (entry.type() == EventType.PAYMENT
+              || (entry.type() == EventType.COMPENSATION && entry.serial() != null));
     }
 
     private IllegalArgumentException createNotFoundError() {
@@ -329,28 +332,40 @@ final class OnlineCommands {
   static final class Statement extends WalletSubcommand {
     @Override
     void runCommand(WalletDirectory directory) throws IOException {
-      WholeStatement statement = readStatement(directory.connectWallet());
-      if (statement.truncated()) {
+      OnlineWallet online = directory.connectWallet();
+      WalletText text = new WalletText(directory.openWallet().getCurrency());
+      TextTable table = WalletText.createStatementTable();
+      StatementPage page = online.getStatement(null, PagePrinter.PAGE_SIZE);
+      PagePrinter printer = createPagePrinter();
+      printer.printJson(
+          json -> {
+            json.writeStartObject();
+            json.writeArrayFieldStart("entries");
+          });
+      boolean isTruncated = false;
+      for (; page != null; page = readNextPage(online, page)) {
+        printer.printPage(page.entries(), text.addStatementRows(table, page.entries()));
+        isTruncated |= page.truncated();
+      }
+      printEnd(printer, isTruncated);
+    }
+
+    private void printEnd(PagePrinter printer, boolean isTruncated) throws IOException {
+      printer.printJson(
+          json -> {
+            json.writeEndArray();
+            json.writeBooleanField("truncated", isTruncated);
+            json.writeEndObject();
+          });
+      printer.finishOutput();
+      if (isTruncated) {
         printNotice("Older entries are past the bank's retention period.");
       }
-      output.printResult(
-          statement,
-          new WalletText(directory.openWallet().getCurrency())
-              .formatStatement(statement.entries()));
     }
   }
 
-  private record WholeStatement(List<StatementEntry> entries, boolean truncated) {}
-
-  private static WholeStatement readStatement(OnlineWallet online) throws IOException {
-    List<StatementEntry> entries = new ArrayList<>();
-    boolean truncated = false;
-    StatementPage page = null;
-    while (page == null || page.hasMore()) {
-      page = online.getStatement(page == null ? null : page.nextCursor(), STATEMENT_PAGE_SIZE);
-      entries.addAll(page.entries());
-      truncated |= page.truncated();
-    }
-    return new WholeStatement(entries, truncated);
+  private static @Nullable StatementPage readNextPage(OnlineWallet online, StatementPage page)
+      throws IOException {
+    return page.hasMore() ? online.getStatement(page.nextCursor(), PagePrinter.PAGE_SIZE) : null;
   }
 }

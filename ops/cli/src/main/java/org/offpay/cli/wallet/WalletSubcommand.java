@@ -55,6 +55,10 @@ abstract class WalletSubcommand implements Callable<Integer> {
     }
   }
 
+  final PagePrinter createPagePrinter() throws IOException {
+    return new PagePrinter(command.commandLine().getOut(), output.isJson());
+  }
+
   /** Prints to standard error, which keeps standard output fit for a pipe. */
   final void printNotice(String text) {
     command.commandLine().getErr().println(text);

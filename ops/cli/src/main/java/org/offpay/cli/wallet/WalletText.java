@@ -56,8 +56,11 @@ record WalletText(Currency currency) {
         + formatPayee(terms.payee().displayName(), terms.payee().address());
   }
 
-  String formatPayments(List<PaymentRecord> records, long nowMillis) {
-    TextTable table = new TextTable("NUMBER", "CREATED", "AMOUNT", "PARTY", "STATE", "UPLOAD BY");
+  static TextTable createPaymentTable() {
+    return new TextTable("NUMBER", "CREATED", "AMOUNT", "PARTY", "STATE", "UPLOAD BY");
+  }
+
+  TextTable addPaymentRows(TextTable table, List<PaymentRecord> records, long nowMillis) {
     for (PaymentRecord record : records) {
       table.addRow(
           record.number(),
@@ -67,7 +70,7 @@ record WalletText(Currency currency) {
           formatState(record),
           record.state().isPending() ? formatDeadline(record, nowMillis) : "");
     }
-    return table.toString();
+    return table;
   }
 
   String formatTotals(WalletSummary.Totals totals) {
@@ -101,16 +104,18 @@ record WalletText(Currency currency) {
       table.addRow(
           currency.formatAmount(record.getRemainingAmount()),
           record.getRemainingPaymentCount(),
-          record.spendable() ? expiry : "not on this phone",
+          record.spendable() ? expiry : "not spendable",
           formatTime(terms.uploadDeadlineMillis()));
     }
     return summary.allowances().isEmpty() ? "" : table.toString();
   }
 
-  String formatStatement(List<StatementEntry> entries) {
-    TextTable table =
-        new TextTable(
-            "TIME", "TYPE", "BALANCE CHANGE", "ESCROW CHANGE", "PARTY", "DEVICE", "REFERENCE");
+  static TextTable createStatementTable() {
+    return new TextTable(
+        "TIME", "TYPE", "BALANCE CHANGE", "ESCROW CHANGE", "PARTY", "DEVICE", "REFERENCE");
+  }
+
+  TextTable addStatementRows(TextTable table, List<StatementEntry> entries) {
     for (StatementEntry entry : entries) {
       table.addRow(
           formatTime(entry.timeMillis()),
@@ -123,7 +128,7 @@ record WalletText(Currency currency) {
           Objects.toString(entry.deviceName(), ""),
           entry.reference() + (entry.narrative() == null ? "" : " (" + entry.narrative() + ")"));
     }
-    return table.toString();
+    return table;
   }
 
   private String formatAmount(PaymentRecord record) {

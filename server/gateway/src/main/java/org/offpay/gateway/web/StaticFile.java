@@ -65,6 +65,8 @@ public final class StaticFile implements RequestHandler {
             Map.entry("Content-Security-Policy", securityPolicy),
             Map.entry("Cross-Origin-Opener-Policy", "same-origin"),
             Map.entry("Referrer-Policy", "no-referrer"),
+            // The web wallet registers a worker for its own address without the final slash.
+            Map.entry("Service-Worker-Allowed", "/"),
             Map.entry("X-Content-Type-Options", "nosniff"));
     plainResponse = new ServerResponse(HttpURLConnection.HTTP_OK, headers, content);
     compressedResponse =

@@ -129,9 +129,9 @@ final class ReleaseProxy implements Closeable {
       HttpResponse<byte[]> response =
           client.sendAsync(request.build(), BodyHandlers.ofByteArray()).join();
       byte[] body = contentsByPath.getOrDefault(path, response.body());
-      exchange
-          .getResponseHeaders()
-          .put("Content-Type", response.headers().allValues("Content-Type"));
+      for (String name : List.of("Content-Type", "Service-Worker-Allowed")) {
+        exchange.getResponseHeaders().put(name, response.headers().allValues(name));
+      }
       exchange.sendResponseHeaders(response.statusCode(), body.length);
       exchange.getResponseBody().write(body);
     }

@@ -144,6 +144,14 @@ record WalletTab(Page page) {
     assertLacks("Not ready for offline use");
   }
 
+  /** Waits for the service worker that the app registers last. */
+  void waitUntilInstalled() {
+    String isActive =
+        "navigator.serviceWorker.getRegistration('/wallet')"
+            + ".then(found => found?.active?.state === 'activated')";
+    page.waitForCondition(() -> page.evaluate(isActive).equals(true));
+  }
+
   void typeAmount(String amount) {
     amount.chars().forEach(key -> tapButtons(Character.toString(key)));
   }

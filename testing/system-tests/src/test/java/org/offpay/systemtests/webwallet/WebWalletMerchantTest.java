@@ -37,13 +37,15 @@ class WebWalletMerchantTest {
     seller.saveScreenshot("declined");
     customer.submitCode(seller.copyCode(), "Declined €4.00");
     seller.tapButtons("Back");
+    customer.assertShows("€4.00 was declined. It returns to your bank");
+    customer.saveScreenshot("declined-customer");
     phones.reconnectPhone(seller);
-    seller.assertShows("Refunded", "Today €0.00");
+    seller.assertShows("Refunded", "Today €0.00", "Online");
     phones.reconnectPhone(customer);
 
-    customer.assertShows("Refunded", "Today €0.00", "€4.00 was declined. It returns to your bank");
-    customer.saveScreenshot("declined-customer");
-    phones.assertLedger("Declined customer", 53_00, 47_00);
+    customer.assertShows("Refunded", "Today €0.00");
+    customer.assertLacks("was declined");
+    phones.assertLedger("Declined customer", 57_00, 43_00);
     phones.assertLedger("Careful seller", 0, 0);
   }
 

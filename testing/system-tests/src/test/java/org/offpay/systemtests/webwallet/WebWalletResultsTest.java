@@ -83,6 +83,13 @@ class WebWalletResultsTest {
     payUnscanned(customer, seller, "5");
     seller.tapButtons("Cancel sale");
     TestCluster.waitUntilAsserted(() -> phones.assertLedger("Online seller", 3_00, 0));
+
+    customer.synchronize();
+    customer.assertShows("Today €3.00");
+    customer.tapButtons("Scan");
+    customer.pasteCode(seller.createRequest("5"));
+    customer.findButton("Pay €5.00").waitFor();
+    customer.assertLacks("second payment");
   }
 
   @Test
@@ -106,6 +113,9 @@ class WebWalletResultsTest {
     String doubleSpend = customer.payRequest(seller.createRequest("50"), "€50.00");
 
     seller.submitCode(doubleSpend, "Not paid", "The payer spent the same money twice");
+
+    seller.tapButtons("The bank rejected a sale of €50.00.", "Done");
+    seller.assertLacks("The bank rejected a sale");
 
     seller.tapButtons("Wallet", "Limit per customer: none", "5", "0", "Set limit");
     seller.assertShows("Limit per customer: €50.00");

@@ -32,7 +32,7 @@ class WebWalletSaleTest {
     carrier.saveScreenshot("welcome");
     carrier.tapButtons("Carry for others");
     carrier.assertShows("0 payments");
-    carrier.page().evaluate("navigator.serviceWorker.ready");
+    carrier.waitUntilInstalled();
     for (WalletTab tab : List.of(customer, seller, carrier)) {
       phones.disconnectAndReload(tab);
     }

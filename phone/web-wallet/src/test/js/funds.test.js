@@ -1,0 +1,54 @@
+/** What the home screen says about loaded money. */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import {
+  describeUnspentMoney,
+  isReadyToSpend,
+  listUnspentAllowances,
+} from "#web-wallet/screens/funds.js";
+import { synchronizeWallet } from "#web-wallet/wallet/online.js";
+import { HOUR_MILLIS } from "./fake-ledger.js";
+import { requireValue } from "./fixtures.js";
+import { loadMoney, runSale, startMarket } from "./simulation.js";
+
+/** @param {import("#web-wallet/wallet/store.js").Store} store */
+async function describeFunds(store) {
+  const context = await store.readContext();
+  const records = await listUnspentAllowances(store);
+  return records.map((record) => describeUnspentMoney(context, record)).join("\n");
+}
+
+test("describeUnspentMoney_restoreThatLosesAKeyReplacement_followsTheBank", async () => {
+  const { simulation, payer, payee } = await startMarket();
+  await runSale(payer, payee, 100);
+  await loadMoney(payer, 500);
+  simulation.ledger.advanceTime(HOUR_MILLIS);
+  const restoreBackup = simulation.gateway.createBackup();
+  const { walletId } = await payer.requireSetting("account");
+  const replacement = await simulation.enrolPhone({ walletId });
+  await synchronizeWallet(replacement);
+  assert.match(await describeFunds(replacement), /^€14.00 was loaded on another phone[^€]*$/);
+
+  await restoreBackup();
+  await simulation.replaceKey(payer);
+  await assert.rejects(synchronizeWallet(replacement), /no longer accepts/);
+  assert.equal(await describeFunds(replacement), "");
+
+  await simulation.replaceKey(replacement);
+  await synchronizeWallet(replacement);
+  assert.match(await describeFunds(replacement), /^€14.00 was loaded on another phone[^€]*$/);
+});
+
+test("isReadyToSpend_onlyTheSerialForUnloadingLeft_isFalse", async () => {
+  const { payer, payee } = await startMarket();
+  const context = await payer.readContext();
+  const record = requireValue((await listUnspentAllowances(payer))[0]);
+  const allowance = { ...record.allowance, serialCount: 2 };
+  assert.ok(isReadyToSpend(context, { ...record, allowance }));
+  await runSale(payer, payee, 1);
+  const used = { ...requireValue((await listUnspentAllowances(payer))[0]), allowance };
+
+  assert.ok(!isReadyToSpend(context, used));
+  assert.match(describeUnspentMoney(context, used), /allows no more payments/);
+});
