@@ -63,8 +63,6 @@ class Operations:
         self.client = client
         self.recorder = recorder
         self.uses_sync = uses_sync
-        # The `pending` of a release before 0.7.0 promises no second copy.
-        self.old_gateways: set[int] = set()
         self.sync_client = SyncClient(client, recorder.add_record)
         self._copies_by_packet: dict[bytes, Copy] = {}
         self.wallets: list[Wallet] = []
@@ -279,10 +277,7 @@ class Operations:
                     if outcome == "settled":
                         self.settled_copies.append(copy)
             elif result == "pending" and intact and stops_at_pending:
-                has_second_copy = gateway not in self.old_gateways
-                self.recorder.add_record(
-                    history.Pending(payment_id, gateway, *interval, has_second_copy)
-                )
+                self.recorder.add_record(history.Pending(payment_id, gateway, *interval))
                 answered_packets.add(packet)
         return answered_packets
 

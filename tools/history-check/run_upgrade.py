@@ -140,8 +140,7 @@ def run_upgrade(arguments: argparse.Namespace) -> bool:
         wallets.sell_offline()
         wallets.pass_packets_to_relay()
         operations = Operations(client, Recorder(directory))
-        operations.old_gateways.update(range(len(GATEWAYS)))
-        traffic = Traffic(operations, arguments.payments_per_s, is_upgraded=True)
+        traffic = Traffic(operations, arguments.payments_per_s, is_upgraded=False)
         traffic.start()
         log_progress("started the load on the old release")
         wait_for_follower(cluster)
@@ -155,9 +154,8 @@ def run_upgrade(arguments: argparse.Namespace) -> bool:
             start_follower(cluster)
         wait_for_follower(cluster)
         upgrade_nodes(cluster, traffic, old, new)
-        for index, gateway in enumerate(GATEWAYS):
+        for gateway in GATEWAYS:
             restart_server(cluster, traffic, gateway, new)
-            operations.old_gateways.remove(index)
         traffic.shorten_expiry_margin()
         with use_distribution(cluster, new):
             cluster.run_command("status", "--wait=60")

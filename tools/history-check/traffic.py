@@ -35,7 +35,7 @@ def split_batches(copies: list[Copy]) -> list[list[Copy]]:
 
 
 class Traffic:
-    """While is_upgraded is false, this relies on no promise that release 0.4.0 lacks."""
+    """Unless is_upgraded, the cluster runs release 0.7.0, which has no expiry margin."""
 
     def __init__(
         self,
@@ -44,11 +44,10 @@ class Traffic:
         is_upgraded: bool,
     ) -> None:
         self.operations = operations
-        self.is_upgraded = is_upgraded
         # Nodes keep only four snapshots, so an audit holds this lock to keep its own.
         self.snapshot_lock = threading.Lock()
         self._allow_short_deadlines()
-        if not operations.old_gateways:
+        if is_upgraded:
             self.shorten_expiry_margin()
         self.payees = [operations.create_wallet(1) for _ in range(6)]
         self.payers = [operations.create_wallet(OPENING_BALANCE) for _ in range(12)]
@@ -116,8 +115,7 @@ class Traffic:
 
     def _upload_copies(self, copies: list[Copy]) -> None:
         operations, payment = self.operations, copies[0].payment
-        is_expiring = payment.record.allowance_id in operations.recorder.upload_deadlines_us
-        if random.random() < 0.5 and (self.is_upgraded or not is_expiring):
+        if random.random() < 0.5:
             operations.upload_copies(copies, stops_at_pending=True)
             return
         resealed = [operations.seal_payment(copy.payment) for copy in reversed(copies)]
@@ -135,16 +133,13 @@ class Traffic:
         if sales := [payment for payment in recent_payments if payment.payee in self.payees]:
             payment = random.choice(sales)
             amount = random.randint(1, payment.record.amount)
-            self.operations.refund_payment(payment, amount, has_refund_id=self.is_upgraded)
+            self.operations.refund_payment(payment, amount, has_refund_id=True)
 
     def _withdraw_funds(self) -> None:
-        if self.is_upgraded:
-            # Later credits cover a refused amount, so a refusal that is not final would show.
-            wallet = random.choice(self.payees)
-            balance, _ = self.operations.client.read_funds(wallet.wallet_id)
-            amount = max(1, random.choice([balance // 8, balance, balance + 500, balance + 500]))
-        else:
-            wallet, amount = random.choice(self.payers), random.choice([7, 10 * OPENING_BALANCE])
+        # Later credits cover a refused amount, so a refusal that is not final would show.
+        wallet = random.choice(self.payees)
+        balance, _ = self.operations.client.read_funds(wallet.wallet_id)
+        amount = max(1, random.choice([balance // 8, balance, balance + 500, balance + 500]))
         self.operations.transfer_funds("withdrawal", wallet, amount)
 
     def _repeat_write(self) -> None:
@@ -190,14 +185,11 @@ class Traffic:
     def fill_spool(self, cluster: Cluster, gateway: str, lifetime_s: int = 0) -> None:
         """Isolates the gateway, and leaves payments in its spool that no other gateway gets.
 
-        An old gateway must answer `pending`. A new one must not, because no node has a copy.
+        It must not answer `pending`, because no node has a copy.
         """
         copies = self.create_batches(lifetime_s)
         cluster.set_isolated(gateway, True)
         index, start_us = GATEWAYS.index(gateway), get_time_us()
-        if index in self.operations.old_gateways:
-            self.upload_until_pending(gateway, copies)
-            return
         for _ in generate_attempts(f"the spooling at {gateway}"):
             unanswered_copies = self.operations.attempt_upload(
                 index, copies, start_us, stops_at_pending=True
