@@ -145,3 +145,19 @@ tests:
       - expr: count(ALERTS{alertname="OffpayPacketsMayExpire",alertstate="firing"})
         eval_time: 75m
         exp_samples: []
+
+  - name: A fraud fires its alert for 15 minutes, also through a replica's restart
+    interval: 1m
+    input_series:
+      - { series: 'offpay_shard_fraud_timestamp_seconds{shard="0",instance="a"}', values: 0 0 100 0 100+0x20 }
+      - { series: 'offpay_shard_fraud_timestamp_seconds{shard="0",instance="b"}', values: 0 0 100+0x22 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="OffpayFraudDetected",alertstate="firing"})
+        eval_time: 1m
+        exp_samples: []
+      - expr: count(ALERTS{alertname="OffpayFraudDetected",alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{ labels: '{}', value: 1 }]
+      - expr: count(ALERTS{alertname="OffpayFraudDetected",alertstate="firing"})
+        eval_time: 20m
+        exp_samples: []

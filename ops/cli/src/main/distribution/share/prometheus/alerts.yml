@@ -184,6 +184,13 @@ groups:
         annotations:
           summary: "Batch verification failed a check on {{ $labels.instance }} and is off."
 
+      - alert: OffpayFraudDetected
+        # A time survives restarts, unlike the increase of a counter. abs() ends an alert of clocks that were ahead.
+        expr: abs(time() - max by (shard) (offpay_shard_fraud_timestamp_seconds > 0)) < 15 * 60
+        labels: { severity: warning }
+        annotations:
+          summary: "Shard {{ $labels.shard }} has rejected a double spend or overspend, and blocked its payer."
+
       - alert: OffpayAuditMismatch
         expr: max by (scope) (offpay_audit_violations) > 0
         labels: { severity: critical }

@@ -40,6 +40,7 @@ import org.offpay.api.fraud.RejectedPaymentPage;
 import org.offpay.api.history.CursorCommit;
 import org.offpay.api.history.EventPage;
 import org.offpay.api.history.FeedConsumers;
+import org.offpay.api.history.FeedSettings;
 import org.offpay.api.history.PaymentDetails;
 import org.offpay.api.history.StatementPage;
 import org.offpay.api.policy.VersionedPolicy;
@@ -328,10 +329,26 @@ public final class BankEndpoints {
           Access.AUDITOR,
           "/v1/bank/feed",
           EventPage.class,
-          "Read a page of the gapless feed of all money movements",
+          "Read a page of the gapless feed of money movements and account events",
           Parameter.CURSOR,
           Parameter.UNTIL,
-          Parameter.LIMIT);
+          Parameter.LIMIT,
+          Parameter.REFERENCES);
+  public static final Endpoint<Void, FeedSettings> GET_FEED_SETTINGS =
+      TABLE.addRead(
+          "getFeedSettings",
+          Access.AUDITOR,
+          "/v1/bank/feed/settings",
+          FeedSettings.class,
+          "Read whether the feed gets account events");
+  public static final Endpoint<FeedSettings, FeedSettings> SET_FEED_SETTINGS =
+      TABLE.addWrite(
+          "setFeedSettings",
+          Access.OPERATOR,
+          "PUT /v1/bank/feed/settings",
+          FeedSettings.class,
+          FeedSettings.class,
+          "Set whether the feed gets account events from now on");
   public static final Endpoint<Void, FeedConsumers> LIST_CONSUMERS =
       TABLE.addRead(
           "listConsumers",

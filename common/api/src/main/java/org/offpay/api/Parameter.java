@@ -76,6 +76,12 @@ public record Parameter<T>(
           Boolean.class,
           Parameter::parseBoolean,
           "Whether entries include signed_payment; false by default.");
+  public static final Parameter<Boolean> REFERENCES =
+      new Parameter<>(
+          "references",
+          Boolean.class,
+          Parameter::parseBoolean,
+          "Whether events have wallet_reference and recipient_reference; false by default.");
   public static final Parameter<Boolean> CACHED =
       new Parameter<>(
           "cached",

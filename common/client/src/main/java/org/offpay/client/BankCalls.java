@@ -49,6 +49,7 @@ import org.offpay.api.history.Cursor;
 import org.offpay.api.history.CursorCommit;
 import org.offpay.api.history.EventPage;
 import org.offpay.api.history.FeedConsumers;
+import org.offpay.api.history.FeedSettings;
 import org.offpay.api.history.PaymentDetails;
 import org.offpay.api.history.StatementPage;
 import org.offpay.api.history.StatementQuery;
@@ -247,6 +248,23 @@ public final class BankCalls {
   public static ApiCall<EventPage> readFeed(
       @Nullable Cursor cursor, @Nullable Cursor until, int limit) {
     return CallBuilder.of(BankEndpoints.READ_FEED).withPage(cursor, until, limit).build();
+  }
+
+  /** As {@link #readFeed}, with the external references of each event's wallets. */
+  public static ApiCall<EventPage> readFeedWithReferences(
+      @Nullable Cursor cursor, @Nullable Cursor until, int limit) {
+    return CallBuilder.of(BankEndpoints.READ_FEED)
+        .withPage(cursor, until, limit)
+        .with(Parameter.REFERENCES, true)
+        .build();
+  }
+
+  public static ApiCall<FeedSettings> getFeedSettings() {
+    return CallBuilder.of(BankEndpoints.GET_FEED_SETTINGS).build();
+  }
+
+  public static ApiCall<FeedSettings> setFeedSettings(FeedSettings settings) {
+    return CallBuilder.of(BankEndpoints.SET_FEED_SETTINGS).build(settings);
   }
 
   public static ApiCall<FeedConsumers> listConsumers() {

@@ -20,10 +20,12 @@ import org.offpay.cluster.config.Topology.Shard;
 import org.offpay.cluster.config.Topology.ShardState;
 import org.offpay.ledger.api.Limits;
 import org.offpay.ledger.api.ShardRequest;
+import org.offpay.ledger.api.command.SetAccountEvents;
 import org.offpay.ledger.api.command.SetFeedCursor;
 import org.offpay.ledger.api.command.SetFeedStart;
 import org.offpay.ledger.api.command.SetShardCount;
 import org.offpay.ledger.api.feed.FeedCursor;
+import org.offpay.ledger.api.query.CheckAccountEvents;
 import org.offpay.ledger.api.query.ListFeedConsumers;
 import org.offpay.ledger.api.query.ReadRestoreStatus;
 import org.offpay.ledgerclient.document.ClusterDocuments;
@@ -77,6 +79,9 @@ public final class ShardMover {
         callShard(shardId, new SetFeedStart(restore.serialFloor()));
       }
       copyFeedConsumers(shardId);
+      if (!callShard(0, new CheckAccountEvents())) {
+        callShard(shardId, new SetAccountEvents(false));
+      }
     }
     if (topology.getActiveShardCount() < shardCount || history.readShardCount() < shardCount) {
       history.saveShardCount(shardCount, restore.serialFloor(), admin.getLedger());

@@ -178,7 +178,7 @@ final class FeedReplay {
       }
       case COMPENSATION -> refunds.applyCompensation(event);
       case TRANSFER -> checkTransfer(event);
-      case DEPOSIT, WITHDRAWAL -> {}
+      case DEPOSIT, WITHDRAWAL, REGISTRATION, STATUS_CHANGE, DOUBLE_SPEND -> {}
     }
   }
 

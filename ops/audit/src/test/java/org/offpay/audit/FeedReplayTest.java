@@ -294,7 +294,12 @@ class FeedReplayTest {
             null,
             null,
             null,
-            new BankInstruction("clerk", null, null, chargebackReference)));
+            new BankInstruction("clerk", null, null, chargebackReference),
+            null,
+            null,
+            null,
+            null,
+            null));
   }
 
   private RefundDetails createDetails(long serial) {

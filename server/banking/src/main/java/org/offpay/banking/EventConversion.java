@@ -1,12 +1,16 @@
 package org.offpay.banking;
 
+import static java.util.Objects.requireNonNullElse;
+
 import org.jspecify.annotations.Nullable;
 import org.offpay.api.Validation;
+import org.offpay.api.bank.AccountStatus;
 import org.offpay.api.history.BankInstruction;
 import org.offpay.api.history.EventType;
 import org.offpay.api.history.LedgerEvent;
 import org.offpay.api.history.RefundDetails;
 import org.offpay.api.wallet.RefundId;
+import org.offpay.ledger.api.StatusCause;
 import org.offpay.ledger.api.feed.EventNote;
 import org.offpay.ledger.api.feed.FeedCodec;
 import org.offpay.ledger.api.feed.FeedEvent;
@@ -75,6 +79,23 @@ record EventConversion(
     if (event instanceof FeedEvent.Transferred transfer) {
       return createEvent(EventType.TRANSFER, transfer.recipient(), transfer.externalReference());
     }
+    if (event instanceof FeedEvent.Registered registration) {
+      return createEvent(EventType.REGISTRATION, null, registration.externalReference());
+    }
+    if (event instanceof FeedEvent.StatusChanged change) {
+      return createEvent(
+          EventType.STATUS_CHANGE,
+          null,
+          requireNonNullElse(change.cause().externalReference(), ""));
+    }
+    if (event instanceof FeedEvent.DoubleSpent conflict) {
+      return createEvent(
+          EventType.DOUBLE_SPEND,
+          null,
+          PaymentId.compute(conflict.signedPayment(), 0).toString(),
+          SignedPayment.decode(conflict.signedPayment()),
+          null);
+    }
     Compensated compensation = (Compensated) event;
     return createEvent(
         EventType.COMPENSATION,
@@ -92,6 +113,7 @@ record EventConversion(
       String reference,
       @Nullable SignedPayment payment,
       @Nullable Allowance allowance) {
+    StatusCause cause = event instanceof FeedEvent.StatusChanged change ? change.cause() : null;
     return new LedgerEvent(
         shard,
         position,
@@ -104,7 +126,12 @@ record EventConversion(
         payment,
         allowance,
         refundOrigin == null ? null : describeRefund(refundOrigin),
-        note == null ? null : describeNote(note));
+        note == null ? null : describeNote(note),
+        cause == null ? null : AccountStatus.valueOf(cause.status().name()),
+        cause == null ? null : cause.fraud(),
+        payment == null || recipient != null ? null : payment.payment().payee().wallet(),
+        null,
+        null);
   }
 
   private static BankInstruction describeNote(EventNote note) {

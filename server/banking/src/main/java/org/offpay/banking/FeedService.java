@@ -1,12 +1,27 @@
 package org.offpay.banking;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.offpay.api.history.Cursor;
 import org.offpay.api.history.EventPage;
+import org.offpay.api.history.FeedSettings;
 import org.offpay.ledger.api.RefusalCode;
+import org.offpay.ledger.api.command.SetAccountEvents;
 import org.offpay.ledger.api.feed.FeedPage;
+import org.offpay.ledger.api.query.CheckAccountEvents;
 import org.offpay.ledger.api.query.ReadFeed;
 import org.offpay.ledger.api.query.ReadShard;
+import org.offpay.ledger.api.query.ReadWalletReferences;
+import org.offpay.protocol.WalletId;
 import org.offpay.transport.Futures;
 
 /** Reads the ledger feed, which merges the archives of all shards under a cursor. */
@@ -28,6 +43,62 @@ public final class FeedService {
     return FeedExtents.readExtents(bank)
         .thenAccept(extents -> extents.requireNotLost(until))
         .thenCompose(checked -> readPage(range));
+  }
+
+  /** Makes one call to each shard that has a wallet of {@code page}. */
+  public CompletableFuture<EventPage> addReferences(EventPage page) {
+    Map<WalletId, String> references = Collections.synchronizedMap(new HashMap<>());
+    List<CompletableFuture<Void>> reads = new ArrayList<>();
+    page.events().stream()
+        .flatMap(event -> Stream.of(event.wallet(), event.recipient(), event.unpaidPayee()))
+        .filter(Objects::nonNull)
+        .distinct()
+        .collect(Collectors.groupingBy(WalletId::shard))
+        .forEach((shard, wallets) -> reads.add(readReferences(shard, wallets, references)));
+    return Futures.collectResults(reads)
+        .thenApplyAsync(
+            unused ->
+                new EventPage(
+                    page.events().stream().map(event -> event.withReferences(references)).toList(),
+                    page.nextCursor(),
+                    page.hasMore(),
+                    page.oldestCursor()),
+            bank.workers());
+  }
+
+  public CompletableFuture<FeedSettings> readSettings() {
+    return bank.callAllShards(new CheckAccountEvents())
+        .thenApply(answers -> new FeedSettings(!answers.contains(false)));
+  }
+
+  /** Shard 0 is first, because a shard that is being added copies its setting. */
+  public CompletableFuture<FeedSettings> updateSettings(FeedSettings settings) {
+    SetAccountEvents command = new SetAccountEvents(settings.accountEvents());
+    return bank.ledger()
+        .callShard(0, command)
+        .thenCompose(done -> bank.callAllShards(command))
+        .thenApply(done -> settings);
+  }
+
+  /** A rejected claim can name a payee on a shard that does not exist. */
+  private CompletableFuture<Void> readReferences(
+      int shard, List<WalletId> wallets, Map<WalletId, String> target) {
+    ReadWalletReferences query =
+        new ReadWalletReferences(wallets.stream().mapToLong(WalletId::value).toArray());
+    return bank.ledger()
+        .checkShardExists(shard)
+        .thenCompose(
+            exists ->
+                exists ? bank.ledger().callShard(shard, query) : completedFuture(new String[0]))
+        .thenAcceptAsync(
+            references -> {
+              for (int index = 0; index < references.length; index++) {
+                if (!references[index].isEmpty()) {
+                  target.put(wallets.get(index), references[index]);
+                }
+              }
+            },
+            bank.workers());
   }
 
   private CompletableFuture<EventPage> readPage(PageRange range) {

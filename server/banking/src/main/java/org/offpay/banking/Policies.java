@@ -20,8 +20,8 @@ import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
 import org.offpay.ledger.api.command.PutDocument;
 import org.offpay.ledger.api.command.PutDocumentOnce;
+import org.offpay.ledger.api.query.CheckHasDeposits;
 import org.offpay.ledger.api.query.ReadRestoreStatus;
-import org.offpay.ledger.api.query.ReadShard;
 import org.offpay.ledger.api.query.ReadWallet;
 import org.offpay.ledgerclient.document.ClusterDocuments;
 import org.offpay.ledgerclient.document.DocumentWatcher;
@@ -337,10 +337,10 @@ public final class Policies {
   }
 
   private CompletableFuture<Void> requireEmptyLedger(Currency current) {
-    return bank.callAllShards(new ReadShard())
+    return bank.callAllShards(new CheckHasDeposits())
         .thenAccept(
-            shards -> {
-              if (shards.stream().anyMatch(shard -> shard.feedEndPosition() > 0)) {
+            answers -> {
+              if (answers.contains(true)) {
                 throw new RefusalException(
                     RefusalCode.POLICY_VIOLATION,
                     "the currency cannot change: the ledger has held " + current.code());

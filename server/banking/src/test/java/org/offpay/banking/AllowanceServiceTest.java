@@ -26,7 +26,8 @@ class AllowanceServiceTest {
       KeyKind rotatedKind, String expectedKey, @TempDir Path directory) throws IOException {
     Path offlineDirectory = directory.resolve("offline");
     Path gatewayDirectory = directory.resolve("gateway");
-    KeyRing firstRing = KeyFiles.initializeBank(offlineDirectory, Map.of("gateway-0", gatewayDirectory), 0);
+    KeyRing firstRing =
+        KeyFiles.initializeBank(offlineDirectory, Map.of("gateway-0", gatewayDirectory), 0);
     KeyRingEditor editor =
         KeyRingEditor.editRing(KeyFiles.readOfflineKeys(offlineDirectory), firstRing)
             .publishKey(rotatedKind)

@@ -211,6 +211,11 @@ final class Feed {
     return appendRecord(FeedCodec.encode(event), event.wallet());
   }
 
+  /** Appends an event that no statement shows. */
+  void appendUnindexed(FeedEvent.AccountEvent event) {
+    advanceEnd(archive.append(FeedCodec.encode(event)));
+  }
+
   /** Appends the {@code record} of money that moved from {@code sender} to {@code recipient}. */
   void appendTransfer(byte[] record, WalletId sender, WalletId recipient) {
     long position = appendRecord(record, sender);

@@ -36,9 +36,16 @@ final class FraudEvidence {
   private final ShardClock clock;
   private final Wallets wallets;
   private final Allowances allowances;
+  private final AccountEvents events;
 
   FraudEvidence(
-      RowStore rows, ShardFormat format, ShardClock clock, Wallets wallets, Allowances allowances) {
+      RowStore rows,
+      ShardFormat format,
+      ShardClock clock,
+      Wallets wallets,
+      Allowances allowances,
+      AccountEvents events) {
+    this.events = events;
     this.rows = rows;
     this.format = format;
     this.clock = clock;
@@ -75,10 +82,11 @@ final class FraudEvidence {
     if (proofs.size() < MAX_PROOFS_PER_ALLOWANCE) {
       proofs.add(added);
       rows.put(key, Cbor.encode(proofs));
+      events.recordProof(added);
     } else if (!format.isAtLeast(EntryFormat.V5) || !addFurtherProof(added)) {
       return;
     }
-    new PaymentCounts(rows, format).countFraud(outcome);
+    new PaymentCounts(rows, format).countFraud(outcome, clock.getTimeMillis());
     wallets.blockForFraud(terms.wallet(), outcome, clock.getTimeMillis());
   }
 
@@ -98,6 +106,7 @@ final class FraudEvidence {
     if (count.getRemaining() > 0) {
       count.add(1);
       rows.put(key, Cbor.encode(proof));
+      events.recordProof(proof);
     }
     return true;
   }

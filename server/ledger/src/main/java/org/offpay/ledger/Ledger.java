@@ -8,11 +8,13 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.offpay.ledger.api.Decision;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
 import org.offpay.ledger.api.Reply;
+import org.offpay.ledger.api.WalletProfile;
 import org.offpay.ledger.api.command.ApplyTransfer;
 import org.offpay.ledger.api.command.IssueAllowance;
 import org.offpay.ledger.api.query.ExpiryState;
@@ -26,6 +28,7 @@ import org.offpay.ledger.api.query.ReadSnapshotDigest;
 import org.offpay.ledger.api.query.ReadSnapshotRows;
 import org.offpay.ledger.api.query.ReadSnapshotSummary;
 import org.offpay.ledger.api.query.ReadStatement;
+import org.offpay.ledger.api.query.ReadWalletReferences;
 import org.offpay.ledger.api.query.ScanQuery;
 import org.offpay.ledger.api.query.ScanStatement;
 import org.offpay.ledger.api.query.ShardState;
@@ -65,6 +68,11 @@ public final class Ledger {
             new StatementScan(openArchive(), query, getFirstPostedSerial(query.wallet()))
                 .readPage());
     scanHandlers.add(ReadNames.class, this::readNames);
+    scanHandlers.add(
+        ReadWalletReferences.class,
+        query ->
+            readProfileTexts(query.wallets(), WalletProfile::externalReference)
+                .toArray(String[]::new));
     scanHandlers.add(ListDeniedAllowances.class, this::listDeniedAllowances);
     scanHandlers.add(ListPayments.class, query -> openArchive().listPayments(query));
     scanHandlers.add(
@@ -271,6 +279,11 @@ public final class Ledger {
     return callLocked(shard::getState);
   }
 
+  /** Returns the shard's time at its latest double spend or overspend, or 0. */
+  public long getLatestFraudMillis() {
+    return callLocked(() -> new PaymentCounts(rows, shard.format).readLatestFraudMillis());
+  }
+
   /** Returns the outbox status for every shard, in order of shard number. */
   public List<OutboxStatus> listOutboxes() {
     return callLocked(shard.transfers::listOutboxes);
@@ -292,11 +305,14 @@ public final class Ledger {
   }
 
   /** Takes the lock for one row at a time, so that a long page does not delay the log. */
+  private Stream<String> readProfileTexts(long[] wallets, Function<WalletProfile, String> field) {
+    return Arrays.stream(wallets)
+        .mapToObj(wallet -> callLocked(() -> shard.wallets.readProfileText(wallet, field)));
+  }
+
   private ReadNames.Result readNames(ReadNames query) {
     return new ReadNames.Result(
-        Arrays.stream(query.wallets())
-            .mapToObj(wallet -> callLocked(() -> shard.wallets.getDisplayName(wallet)))
-            .toList(),
+        readProfileTexts(query.wallets(), WalletProfile::displayName).toList(),
         query.deviceIds().stream()
             .map(id -> callLocked(() -> shard.devices.findName(query.deviceOwner(), id)).orElse(""))
             .toList());

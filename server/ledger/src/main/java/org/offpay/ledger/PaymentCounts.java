@@ -1,5 +1,8 @@
 package org.offpay.ledger;
 
+import static java.util.Objects.requireNonNullElse;
+
+import org.offpay.ledger.api.Cbor;
 import org.offpay.ledger.api.EntryFormat;
 import org.offpay.ledger.api.query.ReadPaymentCounts;
 import org.offpay.ledger.store.RowStore;
@@ -15,7 +18,14 @@ record PaymentCounts(RowStore rows, ShardFormat format) {
     incrementCount(UNLOADS);
   }
 
-  void countFraud(Outcome outcome) {
+  long readLatestFraudMillis() {
+    return requireNonNullElse(Rows.read(rows, Table.LATEST_FRAUD_TIME.createKey(), Long.class), 0L);
+  }
+
+  void countFraud(Outcome outcome, long timeMillis) {
+    if (format.isAtLeast(EntryFormat.V6)) {
+      rows.put(Table.LATEST_FRAUD_TIME.createKey(), Cbor.encode(timeMillis));
+    }
     incrementCount(outcome == Outcome.OVERSPEND ? OVERSPENDS : SERIAL_CONFLICTS);
   }
 

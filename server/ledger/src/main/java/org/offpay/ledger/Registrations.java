@@ -42,6 +42,7 @@ final class Registrations {
   private final ShardFormat format;
   private final Wallets wallets;
   private final RestoreState restore;
+  private final AccountEvents events;
   private long walletCount;
 
   Registrations(
@@ -50,7 +51,9 @@ final class Registrations {
       ShardFormat format,
       Wallets wallets,
       RestoreState restore,
+      AccountEvents events,
       long walletCount) {
+    this.events = events;
     this.format = format;
     this.restore = restore;
     this.walletCount = walletCount;
@@ -351,6 +354,7 @@ final class Registrations {
   }
 
   private void putNewProfile(WalletId wallet, RegisterWallet command) {
+    boolean hasCommittedFraud = restore.isRestored() && wallets.hasStatusCause(wallet);
     wallets.putProfile(
         wallet,
         new WalletProfile(
@@ -358,10 +362,12 @@ final class Registrations {
             command.displayName(),
             command.publicKey(),
             0,
-            restore.isRestored() && wallets.hasStatusCause(wallet)
-                ? WalletStatus.BLOCKED
-                : WalletStatus.ACTIVE));
+            hasCommittedFraud ? WalletStatus.BLOCKED : WalletStatus.ACTIVE));
     walletCount++;
+    events.recordRegistration(wallet, command.externalReference());
+    if (hasCommittedFraud) {
+      events.recordStatusChange(wallet, wallets.getStatusCause(wallet));
+    }
   }
 
   private static long hash(byte[] bytes) {

@@ -12,6 +12,7 @@ import org.offpay.ledger.api.Limits;
 import org.offpay.ledger.api.ShardCodec;
 import org.offpay.ledger.api.command.RegisterWallet;
 import org.offpay.ledger.api.feed.FeedCursor;
+import org.offpay.ledger.api.query.CheckHasDeposits;
 import org.offpay.ledger.api.query.GetDocument;
 import org.offpay.ledger.api.query.Query;
 import org.offpay.ledger.api.query.ReadSnapshotSummary;
@@ -110,6 +111,10 @@ public record RestoredLedger(Ledger ledger) {
   /** Returns the serial floor of the latest restore before the backup, or 0. */
   public long getSerialFloor() {
     return getShard().restore.getPoint().serialFloor();
+  }
+
+  public boolean hasDeposits() {
+    return runQuery(ledger, new CheckHasDeposits());
   }
 
   public List<String> listFeedConsumers() {

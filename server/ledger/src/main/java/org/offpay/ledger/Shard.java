@@ -47,6 +47,7 @@ import org.offpay.ledger.api.command.SetSilentGateways;
 import org.offpay.ledger.api.command.TransferFunds;
 import org.offpay.ledger.api.command.Withdraw;
 import org.offpay.ledger.api.query.CheckClaim;
+import org.offpay.ledger.api.query.CheckHasDeposits;
 import org.offpay.ledger.api.query.CheckRegistration;
 import org.offpay.ledger.api.query.CheckRevokedKey;
 import org.offpay.ledger.api.query.FindDevice;
@@ -118,15 +119,19 @@ final class Shard {
     clock.holdExpiryUntil(restore.getPoint().graceEndMillis());
     openWrites = new OpenWrites(rows, format, clock, restore);
     requests = new WalletRequests(rows, clock, wallets, resident.accounts);
-    registrations = new Registrations(number, rows, format, wallets, restore, stored.walletCount());
-    keys = new WalletKeys(rows, format, clock, wallets, requests, devices, openWrites);
     feed = new Feed(rows, format, archive, stored.feed());
+    AccountEvents events = new AccountEvents(rows, format, clock, feed);
+    events.addHandlers(handlers);
+    wallets.setStatusListener(events::recordStatusChange);
+    registrations =
+        new Registrations(number, rows, format, wallets, restore, events, stored.walletCount());
+    keys = new WalletKeys(rows, format, clock, wallets, requests, devices, openWrites);
     transfers = new Transfers(number, format, clock, wallets, stored.transfers());
     LiveAllowances live = resident.allowances;
     allowances = new Allowances(rows, clock, wallets, feed, live, restore);
     deniedAllowances = new DeniedAllowances(rows, format, clock, wallets, live, allowances);
     wallets.setProfileListener(deniedAllowances::onProfileChange);
-    evidence = new FraudEvidence(rows, format, clock, wallets, allowances);
+    evidence = new FraudEvidence(rows, format, clock, wallets, allowances, events);
     PaymentCounts counts = new PaymentCounts(rows, format);
     settlement =
         new Settlement(
@@ -417,6 +422,8 @@ final class Shard {
                 wallets.getProfile(query.wallet()).externalReference(),
                 snapshotEpoch));
     handlers.add(FindExternalTransaction.class, transactions::find);
+    handlers.add(
+        CheckHasDeposits.class, query -> rows.get(Table.DEPOSIT_TOTAL.createKey()) != null);
     handlers.add(ListEvidence.class, evidence::list);
     handlers.add(ReadStatusCause.class, query -> wallets.getStatusCause(query.wallet()));
 

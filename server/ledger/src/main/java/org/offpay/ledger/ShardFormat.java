@@ -38,6 +38,9 @@ final class ShardFormat {
       if (entryVersion >= EntryFormat.V3) {
         rows.put(Table.ENTRY_FORMAT.createKey(), Cbor.encode(entryVersion));
       }
+      if (version < EntryFormat.V6 && entryVersion >= EntryFormat.V6) {
+        AccountEvents.disableIfUpgraded(rows, version);
+      }
       version = entryVersion;
     }
   }

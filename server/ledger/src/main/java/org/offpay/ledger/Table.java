@@ -91,6 +91,10 @@ enum Table {
   EVENT_NOTE(110),
   /** Wallet, external reference: digests of the other arguments of a transfer or chargeback. */
   TRANSFER_ARGUMENTS(111),
+  /** No fields: whether the shard writes no {@link AccountEvents}. */
+  MONEY_ONLY_FEED(112),
+  /** No fields: the shard's time at the latest fraud. */
+  LATEST_FRAUD_TIME(113),
   /** Kind: one of the {@link PaymentCounts}. */
   PAYMENT_COUNT(91),
   /** Consumer name: the refusal of every later {@code SetFeedCursor}. */

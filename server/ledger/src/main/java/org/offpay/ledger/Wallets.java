@@ -1,6 +1,7 @@
 package org.offpay.ledger;
 
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.offpay.ledger.api.Cbor;
@@ -21,6 +22,7 @@ final class Wallets {
   private final ShardFormat format;
   private final RestoreState restore;
   private BiConsumer<WalletId, WalletProfile> profileListener = (wallet, profile) -> {};
+  private BiConsumer<WalletId, StatusCause> statusListener = (wallet, cause) -> {};
 
   /** One command checks a profile in several steps, so the latest one is kept decoded. */
   private @Nullable CachedProfile cachedProfile;
@@ -37,6 +39,11 @@ final class Wallets {
   /** Sets the listener that sees each profile before it is stored. */
   void setProfileListener(BiConsumer<WalletId, WalletProfile> listener) {
     profileListener = listener;
+  }
+
+  /** Sets the listener that sees each status after it is stored. */
+  void setStatusListener(BiConsumer<WalletId, StatusCause> listener) {
+    statusListener = listener;
   }
 
   boolean contains(WalletId wallet) {
@@ -75,10 +82,10 @@ final class Wallets {
     accounts.cacheStanding(wallet.value(), WalletStanding.of(profile));
   }
 
-  /** Returns an empty name for an unknown wallet. */
-  String getDisplayName(long wallet) {
+  /** Returns an empty string for an unknown wallet. */
+  String readProfileText(long wallet, Function<WalletProfile, String> field) {
     WalletProfile profile = Rows.read(rows, Table.PROFILE.createKey(wallet), WalletProfile.class);
-    return profile == null ? "" : profile.displayName();
+    return profile == null ? "" : field.apply(profile);
   }
 
   /** Returns the standing of a wallet that money may leave. */
@@ -146,6 +153,7 @@ final class Wallets {
             old.publicKey(),
             old.keyVersion(),
             cause.status()));
+    statusListener.accept(wallet, cause);
   }
 
   Account getAccount(WalletId wallet) {

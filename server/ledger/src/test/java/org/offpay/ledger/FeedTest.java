@@ -25,7 +25,7 @@ import org.offpay.ledger.api.query.ReadStatement;
 import org.offpay.protocol.WalletId;
 
 class FeedTest {
-  private final TestShard shard = new TestShard(0, 1);
+  private final TestShard shard = TestShard.createWithoutAccountEvents();
   private final WalletId payer = shard.createWallet(100);
   private final WalletId payee = shard.createWallet(0);
   private final AllowanceTerms allowance = shard.issueAllowance(payer, 50);

@@ -257,7 +257,9 @@ class RestoreTest {
     added.createWallet(1);
 
     added.assertRefused(new ReadFeed(1, 10), RefusalCode.CURSOR_LOST);
-    assertThat(added.call(new ReadFeed(0, 10)).records()).hasSize(1);
+    assertThat(added.call(new ReadFeed(0, 10)).records())
+        .map(record -> record.decode().amount())
+        .containsExactly(0L, 1L);
   }
 
   private List<String> listSuspendedConsumers() {

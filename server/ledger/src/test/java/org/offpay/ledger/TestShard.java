@@ -20,6 +20,7 @@ import org.offpay.ledger.api.command.Command;
 import org.offpay.ledger.api.command.Deposit;
 import org.offpay.ledger.api.command.IssueAllowance;
 import org.offpay.ledger.api.command.RegisterWallet;
+import org.offpay.ledger.api.command.SetAccountEvents;
 import org.offpay.ledger.api.command.VerifiedAuthorization;
 import org.offpay.ledger.api.query.Query;
 import org.offpay.ledger.api.query.ReadWallet;
@@ -46,6 +47,13 @@ final class TestShard {
   TestShard(int number, int shardCount) {
     this.number = number;
     ledger = Ledger.open(number, shardCount, store, store);
+  }
+
+  /** Returns a shard whose feed has only money movements, like an upgraded one. */
+  static TestShard createWithoutAccountEvents() {
+    TestShard shard = new TestShard(0, 1);
+    shard.call(new SetAccountEvents(false));
+    return shard;
   }
 
   static <R> R unwrap(ShardRequest<R> request, Reply reply) {

@@ -139,6 +139,11 @@ final class NodeMetrics {
             replica -> replica.getClockGapMillis() / MILLIS_PER_SECOND),
         addGauge(
             shard,
+            "fraud.timestamp.seconds",
+            "Time of the latest double spend or overspend; 0 if there is none",
+            replica -> replica.getLatestFraudMillis() / MILLIS_PER_SECOND),
+        addGauge(
+            shard,
             "live.allowances",
             "Allowances that hold escrow",
             replica -> replica.getState().liveAllowanceCount()),

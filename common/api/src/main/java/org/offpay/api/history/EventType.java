@@ -11,7 +11,12 @@ public enum EventType {
   OVERSPEND(0, 0),
   REFUND(-1, 0),
   COMPENSATION(-1, 0),
-  TRANSFER(-1, 0);
+  TRANSFER(-1, 0),
+  /** This type and the next two are account events. They move no money, and are on no statement. */
+  REGISTRATION(0, 0),
+  STATUS_CHANGE(0, 0),
+  /** A payment that was rejected because another payment has its serial. */
+  DOUBLE_SPEND(0, 0);
 
   final int balanceSign;
   final int escrowSign;

@@ -2,8 +2,11 @@ package org.offpay.api.history;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonPropertyDescription;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.offpay.api.bank.AccountStatus;
 import org.offpay.protocol.Allowance;
+import org.offpay.protocol.Outcome;
 import org.offpay.protocol.SignedPayment;
 import org.offpay.protocol.WalletId;
 
@@ -19,18 +22,28 @@ public record LedgerEvent(
     @JsonPropertyDescription("The wallet credited by a payment, refund, compensation or transfer.")
         @Nullable WalletId recipient,
     @JsonPropertyDescription(
-            "The external reference, allowance id or payment id, according to the type.")
+            "The external reference, allowance id or payment id, according to the type. Empty for a status change after fraud.")
         String reference,
-    @JsonPropertyDescription("For a payment or an overspend.")
+    @JsonPropertyDescription("For a payment, an overspend or a double spend.")
         @Nullable SignedPayment signedPayment,
     @JsonPropertyDescription("For an allowance.") @Nullable Allowance allowance,
     @JsonPropertyDescription("For a refund that has an id.") @Nullable RefundDetails refund,
     @JsonPropertyDescription("For a transfer or a chargeback.")
-        @Nullable BankInstruction instruction) {
+        @Nullable BankInstruction instruction,
+    @JsonPropertyDescription("The status that a status change has set.")
+        @Nullable AccountStatus status,
+    @JsonPropertyDescription("serial_conflict or overspend, if it caused a status change.")
+        @Nullable Outcome fraud,
+    @JsonPropertyDescription("The wallet that an overspend or double spend did not pay.")
+        @Nullable WalletId unpaidPayee,
+    @JsonPropertyDescription("The external reference of wallet, with references=true.")
+        @Nullable String walletReference,
+    @JsonPropertyDescription("That of recipient or unpaid_payee, with references=true.")
+        @Nullable String recipientReference) {
   @JsonCreator
   public LedgerEvent {}
 
-  /** Creates an event without an instruction. */
+  /** Creates an event with the fields of release 0.7.0. */
   public LedgerEvent(
       int shard,
       long position,
@@ -55,7 +68,34 @@ public record LedgerEvent(
         signedPayment,
         allowance,
         refund,
+        null,
+        null,
+        null,
+        null,
+        null,
         null);
+  }
+
+  /** Returns the event with its wallets' references, which {@code references} may lack. */
+  public LedgerEvent withReferences(Map<WalletId, String> references) {
+    return new LedgerEvent(
+        shard,
+        position,
+        timeMillis,
+        type,
+        wallet,
+        amount,
+        recipient,
+        reference,
+        signedPayment,
+        allowance,
+        refund,
+        instruction,
+        status,
+        fraud,
+        unpaidPayee,
+        references.get(wallet),
+        references.get(recipient == null ? unpaidPayee : recipient));
   }
 
   /** Returns the external reference of a refund that the bank started, and otherwise null. */

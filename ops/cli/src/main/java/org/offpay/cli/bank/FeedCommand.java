@@ -10,6 +10,7 @@ import org.offpay.api.history.Cursor;
 import org.offpay.api.history.EventPage;
 import org.offpay.api.history.FeedConsumers;
 import org.offpay.api.history.FeedConsumers.FeedConsumer;
+import org.offpay.api.history.FeedSettings;
 import org.offpay.cli.common.OutputOption;
 import org.offpay.cli.common.TextTable;
 import org.offpay.client.ApiCall;
@@ -22,12 +23,13 @@ import picocli.CommandLine.Parameters;
 /** Reads the ledger feed and manages its consumers. */
 @Command(
     name = "feed",
-    description = "Read the gapless feed of all money movements.",
+    description = "Read the gapless feed of money movements and account events.",
     subcommands = {
       FeedCommand.Read.class,
       FeedCommand.Commit.class,
       FeedCommand.ListConsumers.class,
-      FeedCommand.Remove.class
+      FeedCommand.Remove.class,
+      FeedCommand.Settings.class
     })
 final class FeedCommand {
   @Command(
@@ -54,12 +56,21 @@ final class FeedCommand {
     @Option(names = "--follow", description = "Keep waiting for new events.")
     private boolean isFollowing;
 
+    @Option(
+        names = "--no-references",
+        description = "Omit the wallets' external references, which cost a row read each.")
+    private boolean omitsReferences;
+
     @Override
     protected void runCommand(BankSession bank) throws IOException, InterruptedException {
       Cursor until = untilText == null ? null : Cursor.parse(untilText);
       Cursor cursor = findStart(bank);
       while (true) {
-        EventPage page = bank.execute(BankCalls.readFeed(cursor, until, Validation.MAX_BATCH_SIZE));
+        EventPage page =
+            bank.execute(
+                omitsReferences
+                    ? BankCalls.readFeed(cursor, until, Validation.MAX_BATCH_SIZE)
+                    : BankCalls.readFeedWithReferences(cursor, until, Validation.MAX_BATCH_SIZE));
         writeOutput(OutputOption.formatJsonLines(page.events()));
         cursor = page.nextCursor();
         if (consumer != null && !page.events().isEmpty()) {
@@ -128,6 +139,27 @@ final class FeedCommand {
     @Override
     ApiCall<FeedConsumers> createCall() {
       return BankCalls.removeConsumer(consumer);
+    }
+  }
+
+  @Command(name = "settings", description = "Show or change what the feed holds.")
+  static final class Settings extends BankApiCommand {
+    @Option(
+        names = "--account-events",
+        negatable = true,
+        description = "Write registrations, status changes and double spends from now on.")
+    private @Nullable Boolean hasAccountEvents;
+
+    @Mixin private OutputOption output;
+
+    @Override
+    protected void runCommand(BankSession bank) throws IOException {
+      FeedSettings settings =
+          bank.execute(
+              hasAccountEvents == null
+                  ? BankCalls.getFeedSettings()
+                  : BankCalls.setFeedSettings(new FeedSettings(hasAccountEvents)));
+      output.printResult(settings, "Account events: " + (settings.accountEvents() ? "on" : "off"));
     }
   }
 

@@ -19,6 +19,7 @@ import org.offpay.banking.BatchPacer;
 import org.offpay.banking.Claims;
 import org.offpay.banking.ConsumerRegistry;
 import org.offpay.banking.Enrolments;
+import org.offpay.banking.FeedService;
 import org.offpay.banking.LedgerSnapshots;
 import org.offpay.banking.OpenWriteService;
 import org.offpay.banking.Payments;
@@ -37,6 +38,7 @@ final class BankRoutes {
     addTransferRoutes(routes, bank.transfers(), bank.batches());
     addDeviceRoutes(routes, bank.devices());
     addHistoryRoutes(routes, bank);
+    addFeedRoutes(routes, bank.history());
     addSnapshotRoutes(routes, bank.snapshots());
     addConsumerRoutes(routes, bank.consumers());
     addClaimRoutes(routes, bank.claims(), bank.openWrites());
@@ -175,8 +177,7 @@ final class BankRoutes {
         BankEndpoints.GET_STATEMENT_CSV,
         readStatement,
         page -> CsvResponses.encodePage(page, bank.policies().getCachedPolicy().currency()));
-    routes.addRoute(
-        BankEndpoints.READ_FEED, request -> bank.history().readFeed(request.getPageRange()));
+
     routes.addRoute(
         BankEndpoints.LIST_ALLOWANCES,
         request -> bank.allowances().listAllowances(request.getWallet(), request.getFromSerial()));
@@ -196,6 +197,18 @@ final class BankRoutes {
         request ->
             bank.payments()
                 .readPayment(request.getWallet(), request.requireParameter(Parameter.SERIAL)));
+  }
+
+  private static void addFeedRoutes(RouteTable routes, FeedService feed) {
+    routes.addRoute(
+        BankEndpoints.READ_FEED,
+        request ->
+            request.findParameter(Parameter.REFERENCES).orElse(false)
+                ? feed.readFeed(request.getPageRange()).thenCompose(feed::addReferences)
+                : feed.readFeed(request.getPageRange()));
+    routes.addRoute(BankEndpoints.GET_FEED_SETTINGS, request -> feed.readSettings());
+    routes.addRoute(
+        BankEndpoints.SET_FEED_SETTINGS, request -> feed.updateSettings(request.parseBody()));
   }
 
   private static void addSnapshotRoutes(RouteTable routes, LedgerSnapshots snapshots) {

@@ -46,6 +46,7 @@ import org.offpay.ledger.api.command.ResolveWalletReference;
 import org.offpay.ledger.api.command.ResumeFeedConsumer;
 import org.offpay.ledger.api.command.RevokeDevice;
 import org.offpay.ledger.api.command.SealOutbox;
+import org.offpay.ledger.api.command.SetAccountEvents;
 import org.offpay.ledger.api.command.SetExpiryMargin;
 import org.offpay.ledger.api.command.SetFeedCursor;
 import org.offpay.ledger.api.command.SetFeedStart;
@@ -55,7 +56,9 @@ import org.offpay.ledger.api.command.SetSilentGateways;
 import org.offpay.ledger.api.command.SetWalletStatus;
 import org.offpay.ledger.api.command.TransferFunds;
 import org.offpay.ledger.api.command.Withdraw;
+import org.offpay.ledger.api.query.CheckAccountEvents;
 import org.offpay.ledger.api.query.CheckClaim;
+import org.offpay.ledger.api.query.CheckHasDeposits;
 import org.offpay.ledger.api.query.CheckNoEarlyWrites;
 import org.offpay.ledger.api.query.CheckPayerKey;
 import org.offpay.ledger.api.query.CheckRegistration;
@@ -96,6 +99,7 @@ import org.offpay.ledger.api.query.ReadStatement;
 import org.offpay.ledger.api.query.ReadStatusCause;
 import org.offpay.ledger.api.query.ReadSyncState;
 import org.offpay.ledger.api.query.ReadWallet;
+import org.offpay.ledger.api.query.ReadWalletReferences;
 import org.offpay.ledger.api.query.ScanStatement;
 
 /**
@@ -208,7 +212,11 @@ public final class ShardCodec {
           TransferFunds.class,
           ChargeBack.class,
           RecordRefusal.OfTransfer.class,
-          ReadRecipient.class);
+          ReadRecipient.class,
+          SetAccountEvents.class,
+          CheckAccountEvents.class,
+          CheckHasDeposits.class,
+          ReadWalletReferences.class);
 
   private static final ClassValue<Class<?>> RESULT_TYPES =
       new ClassValue<>() {

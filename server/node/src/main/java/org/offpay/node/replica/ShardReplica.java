@@ -300,6 +300,10 @@ public final class ShardReplica implements AutoCloseable {
     return stateMachine.getState();
   }
 
+  public long getLatestFraudMillis() {
+    return stateMachine.getLedger().getLatestFraudMillis();
+  }
+
   public ExpiryState getExpiryState() {
     return stateMachine.getExpiryState();
   }

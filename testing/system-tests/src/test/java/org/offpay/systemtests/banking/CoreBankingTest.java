@@ -185,7 +185,7 @@ class CoreBankingTest {
         .contains(payee.id() + ",\"" + payee.name() + "\",0.42,0.00");
 
     Cursor cursor = Cursor.parse(snapshot.get("feed_cursor").asText());
-    SampleWallet later = cluster.createFundedWallet(2, 7);
+    cluster.callBank(BankCalls.depositFunds(TransactionRequest.of(payee.id(), 7, "later")));
     assertThat(
             cluster
                 .runOffpay("bank feed read --consumer=core --until", cursor)
@@ -197,7 +197,7 @@ class CoreBankingTest {
         .isOne();
     assertThat(cluster.runOffpay("bank feed read --consumer=core").requireSuccess())
         .hasLineCount(1)
-        .contains(later.id().toString());
+        .contains(payee.id().toString(), "later");
     assertRefused(
         ErrorCode.INVALID_REQUEST,
         () -> cluster.callBank(BankCalls.commitCursor("core", Cursor.parse("0-999999"))));

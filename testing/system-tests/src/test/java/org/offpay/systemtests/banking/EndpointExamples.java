@@ -28,6 +28,7 @@ import org.offpay.api.bank.WalletDetails;
 import org.offpay.api.claim.Claim;
 import org.offpay.api.claim.ClaimRequest;
 import org.offpay.api.fraud.PaymentRole;
+import org.offpay.api.history.FeedSettings;
 import org.offpay.api.policy.VersionedPolicy;
 import org.offpay.api.snapshot.AuditResult;
 import org.offpay.api.wallet.AllowanceRequest;
@@ -158,7 +159,9 @@ record EndpointExamples(
       case "recordAudit" ->
           BankCalls.recordAudit(
               AuditResult.of(AuditResult.Scope.TOTALS, cluster.test.getBank().takeSnapshot(), 0));
-      case "readFeed" -> BankCalls.readFeed(null, null, 1_000);
+      case "readFeed" -> BankCalls.readFeedWithReferences(null, null, 1_000);
+      case "getFeedSettings" -> BankCalls.getFeedSettings();
+      case "setFeedSettings" -> BankCalls.setFeedSettings(new FeedSettings(true));
       case "listConsumers" -> BankCalls.listConsumers();
       case "commitCursor" -> BankCalls.commitCursor("added", null);
       case "removeConsumer" -> {

@@ -46,7 +46,11 @@ class FeedRetentionTest {
     EventPage retained = cluster.callBank(readFromStart);
     assertThat(retained.events())
         .extracting(LedgerEvent::type)
-        .containsExactly(EventType.DEPOSIT, EventType.ALLOWANCE, EventType.ESCROW_RELEASE);
+        .containsExactly(
+            EventType.REGISTRATION,
+            EventType.DEPOSIT,
+            EventType.ALLOWANCE,
+            EventType.ESCROW_RELEASE);
     cluster.callBank(BankCalls.commitCursor("core", retained.nextCursor()));
     TestCluster.waitUntilAsserted(
         () -> assertRefused(ErrorCode.FEED_TRUNCATED, () -> cluster.callBank(readFromStart)));

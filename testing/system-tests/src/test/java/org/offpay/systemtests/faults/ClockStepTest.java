@@ -112,7 +112,7 @@ class ClockStepTest {
   @Test
   void expiry_machinesBootWithLaterClocks_waitsForConfirmation() throws IOException {
     SamplePayment shutdownPayment = payer.createPayment(paymentCount++, payee, 1);
-clocks.rebootServers(STEP);
+    clocks.rebootServers(STEP);
     waitUntilExpiryAdvances();
 
     assertThat(readState().timeMillis())

@@ -11,6 +11,7 @@ import org.offpay.admin.GatewayClients;
 import org.offpay.admin.ServerId;
 import org.offpay.admin.backup.BackupWriter;
 import org.offpay.admin.provision.ClusterLayout;
+import org.offpay.api.Validation;
 import org.offpay.api.bank.TransactionRequest;
 import org.offpay.api.policy.VersionedPolicy;
 import org.offpay.client.ApiClient;
@@ -53,9 +54,10 @@ public record Restores(Path backup, Path offlineDirectory, List<String> options)
             .withRetryTimeout(TestCluster.TIMEOUT)) {
       VersionedPolicy current = client.execute(BankCalls.getPolicy());
       if (current.currencyConfirmed() != null) {
-        assertThat(client.execute(BankCalls.readFeed(null, null, 100)).events())
+        assertThat(
+                client.execute(BankCalls.readFeed(null, null, Validation.MAX_BATCH_SIZE)).events())
             .as("events of a ledger whose currency is unconfirmed")
-            .isEmpty();
+            .allMatch(event -> event.amount() == 0);
         client.execute(
             BankCalls.updatePolicy(new VersionedPolicy(current.version(), current.policy(), true)));
       }

@@ -218,8 +218,7 @@ public record BackupRestorer(
     long savedVersion = ledger.getDocumentVersion(type.name());
     long newVersion = Math.max(point.getRestoredAtMillis(), savedVersion + 1);
     boolean hasHeldMoney =
-        IntStream.range(0, shardCount)
-            .anyMatch(shard -> cluster.getLedger(shard).ledger().getState().feedEndPosition() > 0);
+        IntStream.range(0, shardCount).anyMatch(shard -> cluster.getLedger(shard).hasDeposits());
     StoredPolicy restored =
         ledger
             .findDocument(type.name())

@@ -44,6 +44,7 @@ public sealed interface Command<R> extends ShardRequest<R>
         RemoveFeedConsumer,
         ResumeFeedConsumer,
         SetFeedStart,
+        SetAccountEvents,
         CloseCompensation,
         SealOutbox,
         EpochCommand {}

@@ -11,7 +11,8 @@ import org.offpay.protocol.PaymentLayout;
 
 /**
  * The fixed-size encoding of a {@link FeedEvent}: a tag byte, then for a payment the packed
- * decision and the signed payment, and for any other event {@link Cbor} padded with zeros.
+ * decision and the signed payment, for a double spend the time and the signed payment, and for any
+ * other event {@link Cbor} padded with zeros.
  */
 public final class FeedCodec {
   /** The first byte of a payment's record. */
@@ -40,7 +41,10 @@ public final class FeedCodec {
           FeedEvent.EscrowReleased.class,
           FeedEvent.Refunded.class,
           FeedEvent.Compensated.class,
-          FeedEvent.Transferred.class);
+          FeedEvent.Transferred.class,
+          FeedEvent.Registered.class,
+          FeedEvent.StatusChanged.class,
+          FeedEvent.DoubleSpent.class);
 
   private FeedCodec() {}
 
@@ -70,6 +74,11 @@ public final class FeedCodec {
       long packed =
           Decision.pack(decision.outcome(), decision.signingKeyId(), decision.decidedAtMillis());
       encodePayment(packed, payment.signedPayment(), 0, record);
+    } else if (event instanceof FeedEvent.DoubleSpent conflict) {
+      ByteBuffer.wrap(record)
+          .put((byte) EVENT_TYPES.indexOf(FeedEvent.DoubleSpent.class))
+          .putLong(conflict.timeMillis())
+          .put(conflict.signedPayment());
     } else {
       ByteBuffer.wrap(record)
           .put((byte) EVENT_TYPES.indexOf(event.getClass()))
@@ -135,6 +144,10 @@ public final class FeedCodec {
     if (tag == PAYMENT_TAG) {
       return new FeedEvent.PaymentDecided(
           Decision.unpack(getPackedDecision(record)), getSignedPayment(record));
+    }
+    if (EVENT_TYPES.get(tag) == FeedEvent.DoubleSpent.class) {
+      return new FeedEvent.DoubleSpent(
+          BigEndian.getLong(record, DECISION_OFFSET), getSignedPayment(record));
     }
     return Cbor.decode(Arrays.copyOfRange(record, 1, RECORD_LENGTH), EVENT_TYPES.get(tag));
   }

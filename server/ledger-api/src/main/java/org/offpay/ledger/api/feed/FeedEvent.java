@@ -2,13 +2,15 @@ package org.offpay.ledger.api.feed;
 
 import java.nio.ByteBuffer;
 import org.offpay.ledger.api.AllowanceTerms;
+import org.offpay.ledger.api.BigEndian;
 import org.offpay.ledger.api.Decision;
+import org.offpay.ledger.api.StatusCause;
 import org.offpay.protocol.PaymentLayout;
 import org.offpay.protocol.WalletId;
 
 /**
- * A money movement, recorded on the home shard of {@link #wallet()}. Batches between shards are not
- * events: they only deliver the credits of events.
+ * A money movement or an {@link AccountEvent}, recorded on the home shard of {@link #wallet()}.
+ * Batches between shards are not events: they only deliver the credits of events.
  */
 public sealed interface FeedEvent {
   long timeMillis();
@@ -90,4 +92,35 @@ public sealed interface FeedEvent {
   record Transferred(
       long timeMillis, WalletId wallet, long amount, WalletId recipient, String externalReference)
       implements FeedEvent {}
+
+  /** It moves no money, and is on no statement. */
+  sealed interface AccountEvent extends FeedEvent {
+    @Override
+    default long amount() {
+      return 0;
+    }
+  }
+
+  /** The wallet was created. */
+  record Registered(long timeMillis, WalletId wallet, String externalReference)
+      implements AccountEvent {}
+
+  /**
+   * The bank or a fraud set the wallet's status. A repetition after a restore has an older cause.
+   */
+  record StatusChanged(long timeMillis, WalletId wallet, StatusCause cause)
+      implements AccountEvent {}
+
+  /** The first copy of a payment that was rejected because another payment has its serial. */
+  record DoubleSpent(long timeMillis, byte[] signedPayment) implements AccountEvent {
+    @Override
+    public WalletId wallet() {
+      return new WalletId(BigEndian.getLong(signedPayment, PaymentLayout.PAYER_OFFSET));
+    }
+
+    @Override
+    public long amount() {
+      return BigEndian.getLong(signedPayment, PaymentLayout.AMOUNT_OFFSET);
+    }
+  }
 }

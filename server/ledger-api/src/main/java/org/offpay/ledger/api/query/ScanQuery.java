@@ -11,6 +11,7 @@ public sealed interface ScanQuery<R> extends Query<R>
         ReadStatement,
         ScanStatement,
         ReadNames,
+        ReadWalletReferences,
         ListPayments,
         ListDeniedAllowances,
         SnapshotQuery {}
