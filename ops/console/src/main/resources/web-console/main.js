@@ -1,6 +1,7 @@
-/** @import { Overview, PaymentView, Statement, WalletView } from "./types.js" */
+/** @import { DaysView, Overview, PaymentView, Statement, WalletView } from "./types.js" */
 import { fetchData, storeAccessToken } from "./api.js";
 import { renderAlert, renderBadge, renderPlaceholder, renderWarning } from "./components.js";
+import { renderDays } from "./days.js";
 import { formatAge, formatDateTime } from "./format.js";
 import { html, nothing, render } from "./lit-html.js";
 import { listProblems, renderOverview } from "./overview.js";
@@ -17,7 +18,7 @@ const MAX_OVERVIEW_AGE_MILLIS = 12_000;
 let cluster;
 /**
  * Each navigation creates a new object, so that a late response does not replace a later page.
- * @type {{ startMillis: number, result?: WalletView | PaymentView | Error } | undefined}
+ * @type {{ startMillis: number, result?: WalletView | PaymentView | DaysView | Error } | undefined}
  */
 let lookup;
 
@@ -36,14 +37,15 @@ async function pollOverview() {
 async function openLocation() {
   storeAccessToken();
   const query = Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
-  lookup = "wallet" in query ? { startMillis: Date.now() } : undefined;
+  lookup = "wallet" in query || "days" in query ? { startMillis: Date.now() } : undefined;
   renderPage();
   document.querySelectorAll("input").forEach((input) => {
     input.value = query[input.name] ?? "";
   });
   const started = lookup;
   if (started) {
-    started.result = await fetchData(query.payment ? "payment" : "wallet", query);
+    const name = "days" in query ? "days" : query.payment ? "payment" : "wallet";
+    started.result = await fetchData(name, query);
     renderPage();
   }
 }
@@ -141,13 +143,21 @@ function renderLookup({ startMillis, result }) {
       <button @click=${openLocation}>Refresh</button>
     </p>
     ${result.gaps.length > 0 ? renderWarning(`This page may be incomplete: ${result.gaps.join("; ")}.`) : nothing}
-    ${"statement" in result ? renderWallet(result, loadMoreEntries) : renderPayment(result)}`;
+    ${renderResult(result)}`;
+}
+
+/** @param {WalletView | PaymentView | DaysView} view */
+function renderResult(view) {
+  if ("days" in view) {
+    return renderDays(view);
+  }
+  return "statement" in view ? renderWallet(view, loadMoreEntries) : renderPayment(view);
 }
 
 function renderPage() {
   render(
     html` <nav>
-        <strong>offpay</strong> <a href="#">Overview</a>
+        <strong>offpay</strong> <a href="#">Overview</a> <a href="#days=">Business days</a>
         <span role="status">${renderHealth()}</span>
         <form role="search" autocomplete="off" @submit=${submitLookup}>
           <label

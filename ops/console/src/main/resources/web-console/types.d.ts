@@ -152,3 +152,28 @@ export interface PaymentView {
   reimbursements: StatementEntry[];
   gaps: string[];
 }
+
+export interface WalletTotals {
+  sale_count: number;
+  gross: Amount;
+  compensations: Amount;
+  refunds: Amount;
+  chargebacks: Amount;
+  fees: Amount;
+}
+
+export interface DaysView {
+  currency: Currency;
+  days: {
+    date: string;
+    zone: string;
+    cut_off: string;
+    from_millis: number;
+    to_millis: number;
+    actor: string;
+  }[];
+  wallet?: WalletView["wallet"];
+  /** Those of the wallet in the first of the days. */
+  totals: WalletTotals[];
+  gaps: string[];
+}

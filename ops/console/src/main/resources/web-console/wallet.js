@@ -42,7 +42,7 @@ export function renderWallet(view, loadMoreEntries) {
       ${renderFigure("Balance", `${isLowerBound ? "≥ " : ""}${formatAmount(balance, currency)}`, isLowerBound ? "May lack credits from an unreachable shard" : "Includes every receipt")}
       ${renderFigure("Escrow", formatAmount(escrow, currency), "Unspent, or spent and not yet uploaded")}
       <section class="card" aria-label="Identity">
-        ${renderFields({ Wallet: html`<code>${wallet.wallet}</code>`, Reference: wallet.external_reference, Phone: wallet.public_key ? "Enrolled" : "Not enrolled" })}
+        ${renderFields({ Wallet: html`<code>${wallet.wallet}</code>`, Reference: wallet.external_reference, Phone: wallet.public_key ? "Enrolled" : "Not enrolled", Takings: html`<a href="#days=id:${wallet.wallet}">By day</a>` })}
       </section>
     </div>
     ${renderPaymentList("Rejected payments", view.rejected_payments, view)}

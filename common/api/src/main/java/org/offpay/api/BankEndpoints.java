@@ -33,6 +33,10 @@ import org.offpay.api.claim.ClaimPayout;
 import org.offpay.api.claim.OpenWriteDecision;
 import org.offpay.api.claim.OpenWriteDetails;
 import org.offpay.api.claim.OpenWritePage;
+import org.offpay.api.day.BusinessDay;
+import org.offpay.api.day.BusinessDayList;
+import org.offpay.api.day.DayClosing;
+import org.offpay.api.day.TotalsPage;
 import org.offpay.api.fraud.Compensation;
 import org.offpay.api.fraud.CompensationRequest;
 import org.offpay.api.fraud.FraudProofPage;
@@ -334,6 +338,31 @@ public final class BankEndpoints {
           Parameter.UNTIL,
           Parameter.LIMIT,
           Parameter.REFERENCES);
+  public static final Endpoint<Void, TotalsPage> SUM_FEED =
+      TABLE.addRead(
+          "sumFeed",
+          Access.AUDITOR,
+          "/v1/bank/feed/totals",
+          TotalsPage.class,
+          "Sum a part of the feed, such as a business day, by wallet",
+          Parameter.CURSOR,
+          Parameter.UNTIL,
+          Parameter.FEE_WALLET);
+  public static final Endpoint<DayClosing, BusinessDay> CLOSE_DAY =
+      TABLE.addWrite(
+          "closeDay",
+          Access.OPERATOR,
+          "POST /v1/bank/business-days",
+          DayClosing.class,
+          BusinessDay.class,
+          "Close a business day whose cut-off has passed");
+  public static final Endpoint<Void, BusinessDayList> LIST_DAYS =
+      TABLE.addRead(
+          "listDays",
+          Access.AUDITOR,
+          "/v1/bank/business-days",
+          BusinessDayList.class,
+          "List the latest closed business days");
   public static final Endpoint<Void, FeedSettings> GET_FEED_SETTINGS =
       TABLE.addRead(
           "getFeedSettings",

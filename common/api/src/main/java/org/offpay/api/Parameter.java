@@ -22,6 +22,9 @@ public record Parameter<T>(
     String name, Class<T> type, Function<String, T> parser, String description) {
   public static final Parameter<WalletId> WALLET =
       new Parameter<>("wallet", WalletId.class, WalletId::parse, "A wallet id.");
+  public static final Parameter<WalletId> FEE_WALLET =
+      new Parameter<>(
+          "fee_wallet", WalletId.class, WalletId::parse, "Transfers to this wallet count as fees.");
   public static final Parameter<WalletId> FROM_WALLET =
       new Parameter<>(
           "from_wallet", WalletId.class, WalletId::parse, "The previous page's next_wallet.");

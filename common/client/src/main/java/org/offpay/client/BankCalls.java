@@ -40,6 +40,10 @@ import org.offpay.api.claim.ClaimPayout;
 import org.offpay.api.claim.OpenWriteDecision;
 import org.offpay.api.claim.OpenWriteDetails;
 import org.offpay.api.claim.OpenWritePage;
+import org.offpay.api.day.BusinessDay;
+import org.offpay.api.day.BusinessDayList;
+import org.offpay.api.day.DayClosing;
+import org.offpay.api.day.TotalsPage;
 import org.offpay.api.fraud.Compensation;
 import org.offpay.api.fraud.CompensationRequest;
 import org.offpay.api.fraud.FraudProofPage;
@@ -257,6 +261,23 @@ public final class BankCalls {
         .withPage(cursor, until, limit)
         .with(Parameter.REFERENCES, true)
         .build();
+  }
+
+  public static ApiCall<TotalsPage> sumFeed(
+      @Nullable Cursor cursor, @Nullable Cursor until, @Nullable WalletId feeWallet) {
+    return CallBuilder.of(BankEndpoints.SUM_FEED)
+        .with(Parameter.CURSOR, cursor)
+        .with(Parameter.UNTIL, until)
+        .with(Parameter.FEE_WALLET, feeWallet)
+        .build();
+  }
+
+  public static ApiCall<BusinessDay> closeDay(DayClosing closing) {
+    return CallBuilder.of(BankEndpoints.CLOSE_DAY).build(closing);
+  }
+
+  public static ApiCall<BusinessDayList> listDays() {
+    return CallBuilder.of(BankEndpoints.LIST_DAYS).build();
   }
 
   public static ApiCall<FeedSettings> getFeedSettings() {

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,8 @@ import org.offpay.api.ErrorCode;
 import org.offpay.api.Validation;
 import org.offpay.api.bank.DevicePage;
 import org.offpay.api.bank.WalletDetails;
+import org.offpay.api.day.BusinessDay;
+import org.offpay.api.day.WalletTotals;
 import org.offpay.api.fraud.PaymentRole;
 import org.offpay.api.history.Cursor;
 import org.offpay.api.history.EventType;
@@ -47,6 +50,7 @@ final class Lookups {
 
   private static final Duration SEARCH_TIMEOUT = Duration.ofSeconds(30);
   private static final int MAX_NAME_COUNT = 16;
+  private static final int MAX_SUMMED_DAY_COUNT = 7;
   private static final Pattern WALLET_ID = Pattern.compile("\\p{XDigit}{16}");
   private static final String WALLET_ADVICE =
       "Enter the customer's reference or the 16-character wallet id; names cannot be searched. To find a payment, enter its payer or payee under Wallet and its id under Payment";
@@ -75,6 +79,18 @@ final class Lookups {
       Map<String, String> walletNames,
       List<PaymentDetails> conflicts,
       List<StatementEntry> reimbursements,
+      List<String> gaps) {}
+
+  /**
+   * The closed days, newest first.
+   *
+   * @param totals those of {@code wallet} in the first of the days
+   */
+  record DaysView(
+      Currency currency,
+      List<BusinessDay> days,
+      @Nullable WalletDetails wallet,
+      List<WalletTotals> totals,
       List<String> gaps) {}
 
   private interface SessionReader<R> {
@@ -120,6 +136,58 @@ final class Lookups {
   PaymentView readPayment(String walletText, String paymentText) throws IOException {
     return runSession(
         bank -> readPayment(bank, resolveWallet(bank, walletText).wallet(), paymentText));
+  }
+
+  /** With a wallet, also sums its latest days, as far as the search timeout allows. */
+  DaysView readDays(String walletText) throws IOException {
+    return runSession(
+        bank -> {
+          List<BusinessDay> days = bank.execute(BankCalls.listDays()).days();
+          WalletDetails wallet = walletText.isEmpty() ? null : resolveWallet(bank, walletText);
+          List<WalletTotals> totals = new ArrayList<>();
+          List<String> gaps = new ArrayList<>();
+          long deadlineNanos = System.nanoTime() + SEARCH_TIMEOUT.toNanos();
+          while (wallet != null
+              && gaps.isEmpty()
+              && totals.size() < Math.min(days.size(), MAX_SUMMED_DAY_COUNT)) {
+            BusinessDay day = days.get(totals.size());
+            sumDay(bank, wallet.wallet(), day, deadlineNanos)
+                .ifPresentOrElse(
+                    totals::add,
+                    () ->
+                        gaps.add(
+                            "day "
+                                + day.date()
+                                + " is past retention, partly lost in a restore or too long to sum here"));
+          }
+          return new DaysView(bank.getCurrency(), days, wallet, totals, gaps);
+        });
+  }
+
+  private static Optional<WalletTotals> sumDay(
+      BankSession bank, WalletId wallet, BusinessDay day, long deadlineNanos) throws IOException {
+    WalletTotals totals = WalletTotals.createEmpty(wallet);
+    StatementQuery query =
+        StatementQuery.of(day.startCursor(), Validation.MAX_BATCH_SIZE).withUntil(day.endCursor());
+    while (System.nanoTime() - deadlineNanos < 0) {
+      StatementPage page;
+      try {
+        page = bank.execute(BankCalls.getStatement(wallet, query));
+      } catch (ApiException e) {
+        if (e.hasCode(ErrorCode.CURSOR_LOST)) {
+          break;
+        }
+        throw e;
+      }
+      for (StatementEntry entry : page.entries()) {
+        totals = totals.plus(WalletTotals.ofEntry(wallet, entry, day.feeWallet()));
+      }
+      if (page.truncated() || !page.hasMore()) {
+        return page.truncated() ? Optional.empty() : Optional.of(totals);
+      }
+      query = query.withCursor(page.nextCursor());
+    }
+    return Optional.empty();
   }
 
   /** The newest allowances are on the last page. The result has a next serial after a timeout. */

@@ -2,6 +2,7 @@ package org.offpay.banking;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.offpay.api.history.Cursor;
 import org.offpay.ledger.api.query.ReadFeedExtent;
 
@@ -18,6 +19,15 @@ record FeedExtents(List<ReadFeedExtent.Result> shards) {
   /** Refuses a cursor that has passed an event that a restore lost. */
   void requireNotLost(Cursor cursor) {
     countEventsAfter(cursor);
+  }
+
+  /** Returns where a reader that had reached {@code cursor} continues after a restore. */
+  Cursor rewindIfLost(Cursor cursor) {
+    return new Cursor(
+        IntStream.range(0, shards.size())
+            .mapToObj(
+                shard -> shards.get(shard).positions().rewindIfLost(cursor.getPosition(shard)))
+            .toList());
   }
 
   long countEventsAfter(Cursor cursor) {

@@ -5,15 +5,22 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.offpay.api.day.TotalsPage;
+import org.offpay.api.day.WalletTotals;
 import org.offpay.api.history.Cursor;
 import org.offpay.api.history.EventPage;
 import org.offpay.api.history.FeedSettings;
+import org.offpay.api.history.LedgerEvent;
+import org.offpay.api.history.StatementEntry;
+import org.offpay.ledger.api.Limits;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.command.SetAccountEvents;
 import org.offpay.ledger.api.feed.FeedPage;
@@ -27,6 +34,7 @@ import org.offpay.transport.Futures;
 /** Reads the ledger feed, which merges the archives of all shards under a cursor. */
 public final class FeedService {
   private static final int MAX_OLDEST_PAGE_ATTEMPTS = 5;
+  private static final int MAX_SUMMED_EVENT_COUNT = 30_000;
 
   private final BankContext bank;
 
@@ -43,6 +51,13 @@ public final class FeedService {
     return FeedExtents.readExtents(bank)
         .thenAccept(extents -> extents.requireNotLost(until))
         .thenCompose(checked -> readPage(range));
+  }
+
+  /** Sums the next page by wallet, which spares the caller the events' JSON. */
+  public CompletableFuture<TotalsPage> sumFeed(
+      @Nullable Cursor cursor, @Nullable Cursor until, @Nullable WalletId feeWallet) {
+    return readFeed(new PageRange(cursor, until, MAX_SUMMED_EVENT_COUNT))
+        .thenApplyAsync(page -> sumPage(page, feeWallet), bank.workers());
   }
 
   /** Makes one call to each shard that has a wallet of {@code page}. */
@@ -80,6 +95,26 @@ public final class FeedService {
         .thenApply(done -> settings);
   }
 
+  private static TotalsPage sumPage(EventPage page, @Nullable WalletId feeWallet) {
+    StatementEntry.Annotations bankView =
+        new StatementEntry.Annotations(null, null, null, null, /* isForBank= */ true);
+    Map<WalletId, WalletTotals> totals = new LinkedHashMap<>();
+    for (LedgerEvent event : page.events()) {
+      Stream.of(event.wallet(), event.recipient())
+          .filter(wallet -> wallet != null && event.computeBalanceChange(wallet) != 0)
+          .distinct()
+          .forEach(
+              wallet ->
+                  totals.merge(
+                      wallet,
+                      WalletTotals.ofEntry(
+                          wallet, StatementEntry.of(wallet, event, bankView), feeWallet),
+                      WalletTotals::plus));
+    }
+    return new TotalsPage(
+        List.copyOf(totals.values()), page.events().size(), page.nextCursor(), page.hasMore());
+  }
+
   /** A rejected claim can name a payee on a shard that does not exist. */
   private CompletableFuture<Void> readReferences(
       int shard, List<WalletId> wallets, Map<WalletId, String> target) {
@@ -102,7 +137,10 @@ public final class FeedService {
   }
 
   private CompletableFuture<EventPage> readPage(PageRange range) {
-    int shardLimit = Math.max(1, range.limit() / bank.ledger().getTopology().getActiveShardCount());
+    int shardLimit =
+        Math.min(
+            Limits.MAX_PAGE_SIZE,
+            Math.max(1, range.limit() / bank.ledger().getTopology().getActiveShardCount()));
     return bank.mapShards(
             shard ->
                 range.cursor() == null

@@ -21,6 +21,7 @@ import org.offpay.ledger.api.feed.FeedPage;
 import org.offpay.ledger.api.query.ListPayments;
 import org.offpay.ledger.api.query.Query;
 import org.offpay.ledger.api.query.ReadFeed;
+import org.offpay.ledger.api.query.ReadFeedExtent;
 import org.offpay.ledger.api.query.ReadStatement;
 import org.offpay.protocol.WalletId;
 
@@ -105,6 +106,10 @@ class FeedTest {
       shard.assertRefused(new ReadFeed(position, 1), RefusalCode.CURSOR_LOST);
       shard.assertRefused(new ReadStatement(payee, position, 1), RefusalCode.CURSOR_LOST);
       shard.assertRefused(new SetFeedCursor("core", position), RefusalCode.CURSOR_LOST);
+      assertThat(shard.call(new ReadFeedExtent()).positions().rewindIfLost(position))
+          .isEqualTo(position - 1);
+      assertThat(shard.call(new ReadFeedExtent()).positions().rewindIfLost(position - 1))
+          .isEqualTo(position - 1);
     }
   }
 

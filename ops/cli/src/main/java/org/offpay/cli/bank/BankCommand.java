@@ -21,6 +21,8 @@ import picocli.CommandLine.Command;
       ImportPayoutsCommand.class,
       EnrolmentCodesCommand.class,
       StatementCommand.class,
+      CamtCommand.class,
+      DayCommand.class,
       PaymentCommand.class,
       FeedCommand.class,
       ExportCommand.class,

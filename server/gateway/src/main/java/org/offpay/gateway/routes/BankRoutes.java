@@ -39,6 +39,10 @@ final class BankRoutes {
     addDeviceRoutes(routes, bank.devices());
     addHistoryRoutes(routes, bank);
     addFeedRoutes(routes, bank.history());
+    routes.addRoute(
+        BankEndpoints.CLOSE_DAY,
+        request -> bank.days().closeDay(request.parseBody(), request.actor()));
+    routes.addRoute(BankEndpoints.LIST_DAYS, request -> bank.days().listDays());
     addSnapshotRoutes(routes, bank.snapshots());
     addConsumerRoutes(routes, bank.consumers());
     addClaimRoutes(routes, bank.claims(), bank.openWrites());
@@ -206,6 +210,13 @@ final class BankRoutes {
             request.findParameter(Parameter.REFERENCES).orElse(false)
                 ? feed.readFeed(request.getPageRange()).thenCompose(feed::addReferences)
                 : feed.readFeed(request.getPageRange()));
+    routes.addRoute(
+        BankEndpoints.SUM_FEED,
+        request ->
+            feed.sumFeed(
+                request.findParameter(Parameter.CURSOR).orElse(null),
+                request.findParameter(Parameter.UNTIL).orElse(null),
+                request.findParameter(Parameter.FEE_WALLET).orElse(null)));
     routes.addRoute(BankEndpoints.GET_FEED_SETTINGS, request -> feed.readSettings());
     routes.addRoute(
         BankEndpoints.SET_FEED_SETTINGS, request -> feed.updateSettings(request.parseBody()));

@@ -27,6 +27,7 @@ import org.offpay.api.bank.TransferRequest;
 import org.offpay.api.bank.WalletDetails;
 import org.offpay.api.claim.Claim;
 import org.offpay.api.claim.ClaimRequest;
+import org.offpay.api.day.DayClosing;
 import org.offpay.api.fraud.PaymentRole;
 import org.offpay.api.history.FeedSettings;
 import org.offpay.api.policy.VersionedPolicy;
@@ -160,8 +161,14 @@ record EndpointExamples(
           BankCalls.recordAudit(
               AuditResult.of(AuditResult.Scope.TOTALS, cluster.test.getBank().takeSnapshot(), 0));
       case "readFeed" -> BankCalls.readFeedWithReferences(null, null, 1_000);
+      case "sumFeed" -> BankCalls.sumFeed(null, null, wallet);
+      case "closeDay" ->
+          BankCalls.closeDay(new DayClosing("2020-01-31", "Asia/Kolkata", "22:00", null));
+      case "listDays" -> BankCalls.listDays();
       case "getFeedSettings" -> BankCalls.getFeedSettings();
-      case "setFeedSettings" -> BankCalls.setFeedSettings(new FeedSettings(true));
+      case "setFeedSettings" ->
+          BankCalls.setFeedSettings(
+              new FeedSettings(!cluster.callBank(BankCalls.getFeedSettings()).accountEvents()));
       case "listConsumers" -> BankCalls.listConsumers();
       case "commitCursor" -> BankCalls.commitCursor("added", null);
       case "removeConsumer" -> {
@@ -280,6 +287,8 @@ record EndpointExamples(
         cluster.callBank(BankCalls.getPolicy()),
         cluster.callBank(BankCalls.listClaims(payment.payer(), 0)),
         cluster.runOffpayJson("bank claims writes"),
+        cluster.callBank(BankCalls.listDays()),
+        cluster.callBank(BankCalls.getFeedSettings()),
         cluster.callBank(BankCalls.listConsumers()));
   }
 

@@ -14,23 +14,28 @@ import com.microsoft.playwright.options.RequestOptions;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.offpay.admin.ServerId;
+import org.offpay.api.ApiException;
 import org.offpay.api.bank.AccountStatus;
 import org.offpay.api.bank.ChargebackRequest;
 import org.offpay.api.bank.StatusChange;
 import org.offpay.api.bank.TransactionRequest;
 import org.offpay.api.bank.TransferRequest;
+import org.offpay.api.day.DayClosing;
 import org.offpay.api.policy.Guarantee;
 import org.offpay.api.policy.VersionedPolicy;
 import org.offpay.api.snapshot.AuditResult;
@@ -90,6 +95,7 @@ class ConsoleTest {
     checkLookups(payments.get(7).body());
     checkRefund(payee, payments.get(7).body());
     checkChargebackAndTransfer(payments.get(8).body());
+    checkBusinessDay();
     checkDoubleSpend(payer, doubleSpend.body(), payments.get(0).body());
     checkWrongInput(payments.get(7).body());
 
@@ -122,7 +128,7 @@ class ConsoleTest {
   }
 
   private void checkAccessToken() {
-    for (String name : List.of("overview", "wallet", "statement", "payment")) {
+    for (String name : List.of("overview", "wallet", "statement", "payment", "days")) {
       String url = link.resolve("/api/" + name).toString();
       assertThat(page.request().get(url).status()).as(name).isEqualTo(401);
       RequestOptions authorized =
@@ -267,6 +273,37 @@ class ConsoleTest {
     assertThat(console.getCard("Statement"))
         .containsText(
             Pattern.compile("Transfer received.*goodwill.*Sorry.*Chargeback sent", Pattern.DOTALL));
+  }
+
+  private void checkBusinessDay() throws IOException {
+    OffsetDateTime cutOff = OffsetDateTime.now(ZoneOffset.UTC).plusSeconds(1).withNano(0);
+    DayClosing closing =
+        new DayClosing(
+            cutOff.toLocalDate().toString(),
+            "UTC",
+            cutOff.toLocalTime().toString().replaceFirst("^00:00$", "00:00:01"),
+            null);
+    Awaitility.await()
+        .atMost(TestCluster.TIMEOUT)
+        .ignoreException(ApiException.class)
+        .until(() -> test.getBank().getBankApi().execute(BankCalls.closeDay(closing)) != null);
+
+    page.getByText("By day").click();
+
+    assertThat(console.getCard("Takings").locator("tbody td"))
+        .hasText(
+            new String[] {
+              closing.date(),
+              "60",
+              "750.00 EUR",
+              "0.00 EUR",
+              "2.00 EUR",
+              "1.00 EUR",
+              "0.00 EUR",
+              "747.00 EUR"
+            });
+    assertThat(console.getCard("Closed days")).containsText("operator");
+    TestBrowser.saveScreenshot(page, "console-days");
   }
 
   private void checkDoubleSpend(SamplePayer payer, Payment rejected, Payment settled)

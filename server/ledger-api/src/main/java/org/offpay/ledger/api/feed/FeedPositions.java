@@ -39,6 +39,17 @@ public record FeedPositions(List<Gap> gaps) {
         .orElse(0L);
   }
 
+  /** Returns {@code position}, or the first one that a restore lost if a cursor has passed that. */
+  public long rewindIfLost(long position) {
+    for (Gap gap : gaps) {
+      long lostPosition = toCursor(gap.index());
+      if (position > lostPosition && position < gap.position()) {
+        return lostPosition;
+      }
+    }
+    return position;
+  }
+
   /**
    * Returns the index of the next record of a cursor at {@code position}.
    *

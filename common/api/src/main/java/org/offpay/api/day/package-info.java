@@ -1,0 +1,2 @@
+/** Business days, and the totals of merchants. */
+package org.offpay.api.day;
