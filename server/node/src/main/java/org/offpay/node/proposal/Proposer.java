@@ -23,6 +23,7 @@ import org.offpay.ledger.api.Decision;
 import org.offpay.ledger.api.Reply;
 import org.offpay.ledger.api.ShardCodec;
 import org.offpay.ledger.api.command.Command;
+import org.offpay.ledger.api.command.Debit;
 import org.offpay.ledger.api.command.EpochCommand;
 import org.offpay.ledger.api.command.SealOutbox;
 
@@ -73,7 +74,10 @@ public final class Proposer implements AutoCloseable {
   /** Submits {@code command}, of which {@code encoded} is the encoding. */
   public CompletableFuture<Reply> submitCommand(Command<?> command, byte[] encoded) {
     PendingCommand pending = new PendingCommand(encoded, new CompletableFuture<>());
-    queue.addCommand(pending, command instanceof SealOutbox || command instanceof EpochCommand);
+    queue.addCommand(
+        pending,
+        command instanceof SealOutbox
+            || (command instanceof EpochCommand && !(command instanceof Debit)));
     return pending.reply();
   }
 

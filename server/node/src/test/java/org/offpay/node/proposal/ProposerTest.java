@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -21,7 +22,15 @@ import org.offpay.consensus.RaftGroup;
 import org.offpay.consensus.ReplicaUnavailableException;
 import org.offpay.ledger.EntryResult;
 import org.offpay.ledger.LogEntryEncoder;
+import org.offpay.ledger.api.Attribution;
 import org.offpay.ledger.api.Decision;
+import org.offpay.ledger.api.Reply;
+import org.offpay.ledger.api.ShardCodec;
+import org.offpay.ledger.api.command.Command;
+import org.offpay.ledger.api.command.Deposit;
+import org.offpay.ledger.api.command.TransferFunds;
+import org.offpay.ledger.api.command.TransferInstruction;
+import org.offpay.ledger.api.query.ReadRecipient;
 import org.offpay.node.warmup.SyntheticPayer;
 import org.offpay.protocol.WalletId;
 
@@ -61,6 +70,28 @@ class ProposerTest {
 
     assertThat(first.join()).containsExactly(10, 11, 10);
     assertThat(second.join()).containsExactly(12, 11);
+  }
+
+  @Test
+  void submitCommand_bankTransferWithAnEpoch_doesNotOvertakeOtherCommands()
+      throws InterruptedException {
+    WalletId wallet = new WalletId(1);
+    List<CompletableFuture<Reply>> replies =
+        Stream.<Command<?>>of(
+                new Deposit(wallet, 1, "deposit"),
+                new TransferFunds(
+                    wallet,
+                    new TransferInstruction(
+                        "fee", 1, wallet, null, null, "", new Attribution("", "")),
+                    new ReadRecipient.Result(wallet, "fees", 0)))
+            .map(command -> proposer.submitCommand(command, ShardCodec.encodeRequest(command)))
+            .toList();
+    startProposer();
+    List<Reply> inLogOrder = List.of(new Reply.Success(1), new Reply.Success(2));
+
+    proposed.take().complete(new EntryResult(inLogOrder, new long[0]));
+
+    assertThat(replies).map(CompletableFuture::join).isEqualTo(inLogOrder);
   }
 
   @Test
