@@ -18,7 +18,7 @@ The setting is off on a shard that reaches entry format 6 from format 3 to 5, or
 readers, or for its old gateways during the upgrade, and a new bank needs no step. It is on the shard, not in the policy, because a shard finds a double spend without a gateway.
 An added shard copies shard 0's. A shard that a restore creates empty with `--shards` does not: repeat the command after such a restore.
 
-Account events are in no posting list, so statements, and with them all phones, never see one. A double spend has an event only if it
+Account events have their own posting list, so statements, and with them all phones, never see one. A double spend has an event only if it
 gets a proof. Beyond the cap on proofs its copies cannot be told apart, and anyone with the packet could fill the archive.
 
 Two places took a feed that is not empty for a ledger that has held money: the lock on the currency, and the restore's confirmation of it.

@@ -124,6 +124,13 @@ export interface WalletView {
   };
   allowances: { allowances: AllowanceUsage[]; next_serial?: number };
   statement: Statement;
+  account_events: {
+    time_millis: number;
+    type: string;
+    reference: string;
+    status?: string;
+    instruction?: { actor: string; reason?: string };
+  }[];
   rejected_payments: Payment[];
   wallet_names: Record<string, string>;
   devices: { devices: { name: string; status: string; may_refund: boolean }[]; next_name?: string };

@@ -14,6 +14,7 @@ import { html, nothing } from "./lit-html.js";
 import { renderInstruction, renderPaymentList } from "./payment.js";
 
 const MAX_CLOSED_ALLOWANCE_COUNT = 100;
+const MAX_HISTORY_ROW_COUNT = 100;
 
 /** @type {Record<string, string>} */
 const STATUS_EFFECTS = {
@@ -46,7 +47,32 @@ export function renderWallet(view, loadMoreEntries) {
       </section>
     </div>
     ${renderPaymentList("Rejected payments", view.rejected_payments, view)}
-    ${renderAllowances(view)} ${renderStatement(view, loadMoreEntries)} ${renderDevices(view)}`;
+    ${renderAllowances(view)} ${renderStatement(view, loadMoreEntries)} ${renderDevices(view)}
+    ${renderHistory(view)}`;
+}
+
+/** @param {WalletView} view */
+function renderHistory({ account_events: events }) {
+  const rows = events
+    .slice(-MAX_HISTORY_ROW_COUNT)
+    .reverse()
+    .map(({ time_millis: timeMillis, type, reference, status, instruction }) => [
+      formatDateTime(timeMillis),
+      formatEnum(type),
+      html`<bdi>${status ? formatEnum(status) : reference}</bdi>`,
+      instruction?.actor,
+      html`<bdi>${instruction?.reason}</bdi>`,
+    ]);
+  const columns = /** @type {const} */ ({
+    Time: "text",
+    Change: "text",
+    Detail: "text",
+    By: "text",
+    Reason: "text",
+  });
+  const note =
+    rows.length < events.length ? `The newest ${rows.length} of ${events.length}` : "Newest first";
+  return rows.length === 0 ? nothing : renderCard("History", note, renderTable(columns, rows));
 }
 
 /** @param {WalletView} view */

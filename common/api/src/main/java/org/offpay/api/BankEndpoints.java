@@ -65,7 +65,7 @@ public final class BankEndpoints {
   public static final Endpoint<Registration, RegisteredWallet> REGISTER_WALLET =
       TABLE.addWrite(
           "registerWallet",
-          Access.OPERATOR,
+          Access.SUPPORT,
           "POST /v1/bank/wallets",
           Registration.class,
           RegisteredWallet.class,
@@ -73,7 +73,7 @@ public final class BankEndpoints {
   public static final Endpoint<RegistrationBatch, RegistrationResults> REGISTER_WALLETS =
       TABLE.addWrite(
           "registerWallets",
-          Access.OPERATOR,
+          Access.SUPPORT,
           "POST /v1/bank/wallet-batches",
           RegistrationBatch.class,
           RegistrationResults.class,
@@ -99,7 +99,7 @@ public final class BankEndpoints {
   public static final Endpoint<EnrolmentCodeRequest, EnrolmentCode> CREATE_ENROLMENT_CODE =
       TABLE.addWrite(
           "createEnrolmentCode",
-          Access.OPERATOR,
+          Access.SUPPORT,
           "POST /v1/bank/wallets/{wallet}/enrolment-codes",
           EnrolmentCodeRequest.class,
           EnrolmentCode.class,
@@ -108,7 +108,7 @@ public final class BankEndpoints {
   public static final Endpoint<EnrolmentCodeBatch, EnrolmentCodeResults> CREATE_ENROLMENT_CODES =
       TABLE.addWrite(
           "createEnrolmentCodes",
-          Access.OPERATOR,
+          Access.SUPPORT,
           "POST /v1/bank/enrolment-code-batches",
           EnrolmentCodeBatch.class,
           EnrolmentCodeResults.class,
@@ -116,7 +116,7 @@ public final class BankEndpoints {
   public static final Endpoint<StatusChange, Transaction> CHANGE_STATUS =
       TABLE.addWrite(
           "changeStatus",
-          Access.OPERATOR,
+          Access.FRAUD,
           "POST /v1/bank/wallets/{wallet}/status-changes",
           StatusChange.class,
           Transaction.class,
@@ -125,7 +125,7 @@ public final class BankEndpoints {
   public static final Endpoint<KeyReplacement, WalletDetails> REPLACE_KEY =
       TABLE.addWrite(
           "replaceKey",
-          Access.OPERATOR,
+          Access.SUPPORT,
           "POST /v1/bank/wallets/{wallet}/key-replacements",
           KeyReplacement.class,
           WalletDetails.class,
@@ -134,7 +134,7 @@ public final class BankEndpoints {
   public static final Endpoint<DeviceRegistration, WalletDevice> ADD_DEVICE =
       TABLE.addWrite(
           "addDevice",
-          Access.OPERATOR,
+          Access.SUPPORT,
           "POST /v1/bank/wallets/{wallet}/devices",
           DeviceRegistration.class,
           WalletDevice.class,
@@ -143,7 +143,7 @@ public final class BankEndpoints {
   public static final Endpoint<DeviceRevocation, WalletDevice> REVOKE_DEVICE =
       TABLE.addWrite(
           "revokeDevice",
-          Access.OPERATOR,
+          Access.SUPPORT,
           "POST /v1/bank/wallets/{wallet}/device-revocations",
           DeviceRevocation.class,
           WalletDevice.class,
@@ -161,7 +161,7 @@ public final class BankEndpoints {
   public static final Endpoint<TransactionRequest, Transaction> DEPOSIT =
       TABLE.addWrite(
           "deposit",
-          Access.OPERATOR,
+          Access.FUNDING,
           "POST /v1/bank/deposits",
           TransactionRequest.class,
           Transaction.class,
@@ -169,7 +169,7 @@ public final class BankEndpoints {
   public static final Endpoint<DepositBatch, DepositResults> DEPOSIT_BATCH =
       TABLE.addWrite(
           "depositBatch",
-          Access.OPERATOR,
+          Access.FUNDING,
           "POST /v1/bank/deposit-batches",
           DepositBatch.class,
           DepositResults.class,
@@ -185,7 +185,7 @@ public final class BankEndpoints {
   public static final Endpoint<TransactionRequest, Transaction> WITHDRAW =
       TABLE.addWrite(
           "withdraw",
-          Access.OPERATOR,
+          Access.FUNDING,
           "POST /v1/bank/withdrawals",
           TransactionRequest.class,
           Transaction.class,
@@ -193,7 +193,7 @@ public final class BankEndpoints {
   public static final Endpoint<WithdrawalBatch, WithdrawalResults> WITHDRAW_BATCH =
       TABLE.addWrite(
           "withdrawBatch",
-          Access.OPERATOR,
+          Access.FUNDING,
           "POST /v1/bank/withdrawal-batches",
           WithdrawalBatch.class,
           WithdrawalResults.class,
@@ -201,7 +201,7 @@ public final class BankEndpoints {
   public static final Endpoint<TransferRequest, Transaction> TRANSFER =
       TABLE.addWrite(
           "transfer",
-          Access.OPERATOR,
+          Access.FUNDING,
           "POST /v1/bank/transfers",
           TransferRequest.class,
           Transaction.class,
@@ -209,7 +209,7 @@ public final class BankEndpoints {
   public static final Endpoint<TransferRequestBatch, TransferResults> TRANSFER_BATCH =
       TABLE.addWrite(
           "transferBatch",
-          Access.OPERATOR,
+          Access.FUNDING,
           "POST /v1/bank/transfer-batches",
           TransferRequestBatch.class,
           TransferResults.class,
@@ -217,7 +217,7 @@ public final class BankEndpoints {
   public static final Endpoint<ChargebackRequest, Transaction> CHARGE_BACK =
       TABLE.addWrite(
           "chargeBack",
-          Access.OPERATOR,
+          Access.FRAUD,
           "POST /v1/bank/chargebacks",
           ChargebackRequest.class,
           Transaction.class,
@@ -351,7 +351,7 @@ public final class BankEndpoints {
   public static final Endpoint<DayClosing, BusinessDay> CLOSE_DAY =
       TABLE.addWrite(
           "closeDay",
-          Access.OPERATOR,
+          Access.FUNDING,
           "POST /v1/bank/business-days",
           DayClosing.class,
           BusinessDay.class,
@@ -363,6 +363,16 @@ public final class BankEndpoints {
           "/v1/bank/business-days",
           BusinessDayList.class,
           "List the latest closed business days");
+  public static final Endpoint<Void, EventPage> LIST_ACCOUNT_EVENTS =
+      TABLE.addRead(
+          "listAccountEvents",
+          Access.AUDITOR,
+          "/v1/bank/wallets/{wallet}/account-events",
+          EventPage.class,
+          "List a wallet's retained events that move no money, oldest first",
+          Parameter.WALLET,
+          Parameter.CURSOR,
+          Parameter.LIMIT);
   public static final Endpoint<Void, FeedSettings> GET_FEED_SETTINGS =
       TABLE.addRead(
           "getFeedSettings",
@@ -388,7 +398,7 @@ public final class BankEndpoints {
   public static final Endpoint<CursorCommit, FeedConsumers> COMMIT_CURSOR =
       TABLE.addWrite(
           "commitCursor",
-          Access.OPERATOR,
+          Access.FUNDING,
           "PUT /v1/bank/feed/consumers/{consumer}",
           CursorCommit.class,
           FeedConsumers.class,
@@ -416,7 +426,7 @@ public final class BankEndpoints {
   public static final Endpoint<CompensationRequest, Compensation> COMPENSATE =
       TABLE.addWrite(
           "compensate",
-          Access.OPERATOR,
+          Access.FRAUD,
           "POST /v1/bank/compensations",
           CompensationRequest.class,
           Compensation.class,

@@ -39,7 +39,7 @@ public record Endpoint<Q, R>(
 
   /** Returns the size above which a request body is refused. */
   public int getMaxBodyBytes() {
-    boolean mayBeLarge = access == Access.OPERATOR || requestType == LookupBatch.class;
+    boolean mayBeLarge = access.isBankWrite() || requestType == LookupBatch.class;
     return mayBeLarge ? MAX_LARGE_BODY_BYTES : MAX_BODY_BYTES;
   }
 

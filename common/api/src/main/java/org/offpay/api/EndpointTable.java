@@ -29,6 +29,10 @@ final class EndpointTable {
       String summary,
       Parameter<?>... parameters) {
     String[] methodAndPath = route.split(" ", 2);
+    List<Parameter<?>> declared = new ArrayList<>(List.of(parameters));
+    if (access.isBankListener() && !methodAndPath[0].equals("GET")) {
+      declared.add(Parameter.REASON);
+    }
     Endpoint<Q, R> endpoint =
         new Endpoint<>(
             operationId,
@@ -38,7 +42,7 @@ final class EndpointTable {
             requestType,
             responseType,
             summary,
-            List.of(parameters));
+            List.copyOf(declared));
     endpoints.add(endpoint);
     return endpoint;
   }

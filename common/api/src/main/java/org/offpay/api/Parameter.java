@@ -39,6 +39,12 @@ public record Parameter<T>(
           String.class,
           Parameter::parseReference,
           "The reference of the original request.");
+  public static final Parameter<String> REASON =
+      new Parameter<>(
+          "reason",
+          String.class,
+          Parameter::parseReason,
+          "Up to 140 characters, recorded with the caller's name. Wallets see neither.");
   public static final Parameter<String> CONSUMER =
       new Parameter<>("consumer", String.class, Parameter::parseConsumer, "The consumer's name.");
   public static final Parameter<Cursor> CURSOR =
@@ -178,6 +184,11 @@ public record Parameter<T>(
 
   private static String parseReference(String text) {
     Validation.checkReference("the value", text);
+    return text;
+  }
+
+  private static String parseReason(String text) {
+    Validation.checkFreeText("the value", text);
     return text;
   }
 

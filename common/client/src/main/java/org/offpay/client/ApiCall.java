@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.function.Function;
 import org.offpay.api.ApiException;
 import org.offpay.api.ApiJson;
+import org.offpay.api.Parameter;
 import org.offpay.api.Problem;
 
 /**
@@ -51,6 +52,19 @@ public record ApiCall<R>(
   public <T> ApiCall<T> map(Function<R, T> mapper) {
     return new ApiCall<>(
         method, target, headers, body, responseBody -> mapper.apply(decoder.decode(responseBody)));
+  }
+
+  /**
+   * Returns this write to the bank API with a reason, which the bank records beside the caller's
+   * name.
+   */
+  public ApiCall<R> withReason(String reason) {
+    String parameter =
+        Parameter.REASON.name()
+            + '='
+            + CallBuilder.percentEncode(Parameter.REASON.parseValue(reason));
+    return new ApiCall<>(
+        method, target + (target.contains("?") ? '&' : '?') + parameter, headers, body, decoder);
   }
 
   ApiCall<R> withHeader(String name, String value) {

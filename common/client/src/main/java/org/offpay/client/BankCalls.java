@@ -280,6 +280,13 @@ public final class BankCalls {
     return CallBuilder.of(BankEndpoints.LIST_DAYS).build();
   }
 
+  public static ApiCall<EventPage> listAccountEvents(
+      WalletId wallet, @Nullable Cursor cursor, int limit) {
+    return startCall(BankEndpoints.LIST_ACCOUNT_EVENTS, wallet)
+        .withPage(cursor, null, limit)
+        .build();
+  }
+
   public static ApiCall<FeedSettings> getFeedSettings() {
     return CallBuilder.of(BankEndpoints.GET_FEED_SETTINGS).build();
   }

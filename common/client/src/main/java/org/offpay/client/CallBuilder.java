@@ -89,7 +89,7 @@ final class CallBuilder<Q, R> {
   }
 
   @SuppressWarnings("JdkObsolete") // Android has the Charset overload only from API level 33.
-  private static String percentEncode(String text) {
+  static String percentEncode(String text) {
     try {
       return URLEncoder.encode(text, "UTF-8").replace("+", "%20");
     } catch (IOException e) {

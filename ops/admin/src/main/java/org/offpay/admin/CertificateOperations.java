@@ -17,6 +17,7 @@ import java.util.concurrent.CompletionException;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLSocket;
 import org.offpay.admin.provision.CertificateAuthority;
 import org.offpay.admin.provision.ClusterProvisioner;
@@ -98,10 +99,14 @@ public final class CertificateOperations {
         .toList();
   }
 
-  /** Writes credentials for a new operator or auditor, and returns their directory. */
+  /** Writes credentials for a person or a system of the bank, and returns their directory. */
   public Path issueClientCertificate(String name, Role role) throws IOException {
-    if (role != Role.OPERATOR && role != Role.AUDITOR) {
-      throw new IllegalArgumentException("role must be operator or auditor, got " + role);
+    if (!role.isClient()) {
+      throw new IllegalArgumentException(
+          "role must be one of "
+              + Stream.of(Role.values()).filter(Role::isClient).toList()
+              + ", got "
+              + role);
     }
     if (!CLIENT_NAME.matcher(name).matches()) {
       throw new IllegalArgumentException(
@@ -114,7 +119,7 @@ public final class CertificateOperations {
       requireNotRevoked(readLatestTopology(), List.of(name));
     }
     authority.issueCertificate(new Identity(role, name), List.of());
-    if (role == Role.OPERATOR) {
+    if (role.mayAdministerCluster()) {
       KeyFiles.writeInitialRing(
           clientDirectory, KeyRingDocument.TYPE.readInitialValue(directory.getOperatorDirectory()));
     }

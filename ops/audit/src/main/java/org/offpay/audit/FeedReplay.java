@@ -178,7 +178,14 @@ final class FeedReplay {
       }
       case COMPENSATION -> refunds.applyCompensation(event);
       case TRANSFER -> checkTransfer(event);
-      case DEPOSIT, WITHDRAWAL, REGISTRATION, STATUS_CHANGE, DOUBLE_SPEND -> {}
+      case DEPOSIT,
+          WITHDRAWAL,
+          REGISTRATION,
+          STATUS_CHANGE,
+          KEY_CHANGE,
+          DEVICE_ADDITION,
+          DEVICE_REVOCATION,
+          DOUBLE_SPEND -> {}
     }
   }
 

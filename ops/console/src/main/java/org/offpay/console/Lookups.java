@@ -26,6 +26,7 @@ import org.offpay.api.day.WalletTotals;
 import org.offpay.api.fraud.PaymentRole;
 import org.offpay.api.history.Cursor;
 import org.offpay.api.history.EventType;
+import org.offpay.api.history.LedgerEvent;
 import org.offpay.api.history.PaymentDetails;
 import org.offpay.api.history.StatementEntry;
 import org.offpay.api.history.StatementOrder;
@@ -63,6 +64,7 @@ final class Lookups {
       DevicePage devices,
       AllowancePage allowances,
       StatementPage statement,
+      List<LedgerEvent> accountEvents,
       List<String> gaps) {}
 
   /**
@@ -124,6 +126,7 @@ final class Lookups {
               bank.execute(BankCalls.listDevices(wallet, null)),
               readAllowances(bank, wallet, deadlineNanos),
               bank.execute(BankCalls.getStatement(wallet, STATEMENT_QUERY)),
+              bank.readAccountEvents(wallet),
               search.listGaps());
         });
   }

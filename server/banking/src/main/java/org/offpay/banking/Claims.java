@@ -18,6 +18,7 @@ import org.offpay.api.claim.ClaimRequest;
 import org.offpay.api.claim.ClaimStanding;
 import org.offpay.api.policy.Guarantee;
 import org.offpay.ledger.api.AllowanceTerms;
+import org.offpay.ledger.api.Attribution;
 import org.offpay.ledger.api.ClaimState;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
@@ -149,7 +150,7 @@ public record Claims(BankContext bank, Policies policies) {
             });
   }
 
-  public CompletableFuture<Claim> payClaim(ClaimPayout payout) {
+  public CompletableFuture<Claim> payClaim(ClaimPayout payout, Attribution attribution) {
     return findClaim(payout.payer(), payout.serial(), payout.paymentId())
         .thenApply(
             found ->
@@ -164,10 +165,10 @@ public record Claims(BankContext bank, Policies policies) {
             claim ->
                 claim.hasReceipt()
                     ? Futures.recoverRefusal(
-                        debitPayer(payout, command -> command),
+                        debitPayer(payout, attribution, command -> command),
                         RefusalCode.PAYMENT_NOT_ELIGIBLE,
-                        () -> payCompensatedClaim(payout))
-                    : debitPayer(payout, command -> command))
+                        () -> payCompensatedClaim(payout, attribution))
+                    : debitPayer(payout, attribution, command -> command))
         .thenApply(Claims::describeClaim);
   }
 
@@ -188,7 +189,8 @@ public record Claims(BankContext bank, Policies policies) {
   }
 
   /** The compensation is closed first, so that its amount can no longer change. */
-  private CompletableFuture<ClaimState> payCompensatedClaim(ClaimPayout payout) {
+  private CompletableFuture<ClaimState> payCompensatedClaim(
+      ClaimPayout payout, Attribution attribution) {
     return policies
         .readPolicy()
         .thenCompose(
@@ -205,6 +207,7 @@ public record Claims(BankContext bank, Policies policies) {
                       amount ->
                           debitPayer(
                               payout,
+                              attribution,
                               command ->
                                   new PayCompensatedClaim(command, guarantee.wallet(), amount)));
             });
@@ -212,7 +215,9 @@ public record Claims(BankContext bank, Policies policies) {
 
   /** The first attempt collects the payer's credits in transit, which reduce the shortfall. */
   private CompletableFuture<ClaimState> debitPayer(
-      ClaimPayout payout, Function<PayClaim, Debit<ClaimState>> createDebit) {
+      ClaimPayout payout,
+      Attribution attribution,
+      Function<PayClaim, Debit<ClaimState>> createDebit) {
     Function<Boolean, CompletableFuture<ClaimState>> attempt =
         coversShortfall ->
             bank.ledger()
@@ -223,7 +228,8 @@ public record Claims(BankContext bank, Policies policies) {
                             payout.serial(),
                             payout.paymentId().toBytes(),
                             coversShortfall,
-                            Boolean.TRUE.equals(payout.overrideHold()))));
+                            Boolean.TRUE.equals(payout.overrideHold()))),
+                    attribution);
     return payout.coverShortfall()
         ? Futures.recoverRefusal(
             attempt.apply(false), RefusalCode.INSUFFICIENT_FUNDS, () -> attempt.apply(true))

@@ -12,6 +12,7 @@ import org.offpay.api.fraud.Compensation;
 import org.offpay.api.fraud.CompensationRequest;
 import org.offpay.api.fraud.FraudProof;
 import org.offpay.api.policy.Guarantee;
+import org.offpay.ledger.api.Attribution;
 import org.offpay.ledger.api.Decision;
 import org.offpay.ledger.api.OpenWrite;
 import org.offpay.ledger.api.RefusalCode;
@@ -48,7 +49,8 @@ public final class Compensations {
     this.payments = payments;
   }
 
-  public CompletableFuture<Compensation> compensatePayee(CompensationRequest request) {
+  public CompletableFuture<Compensation> compensatePayee(
+      CompensationRequest request, Attribution attribution) {
     Payment claim = request.signedPayment().payment();
     // Not stored: these refusals are permanent, and a forged copy must not block the real claim.
     requireEligible(
@@ -56,7 +58,7 @@ public final class Compensations {
         claim,
         "has an invalid signature");
     requireEligible(!claim.isUnload(), claim, "is addressed to its own payer");
-    return decideClaim(request)
+    return decideClaim(request, attribution)
         .thenApply(
             paid ->
                 new Compensation(
@@ -67,20 +69,22 @@ public final class Compensations {
                     paid.repeated()));
   }
 
-  private CompletableFuture<Compensate.Result> decideClaim(CompensationRequest request) {
+  private CompletableFuture<Compensate.Result> decideClaim(
+      CompensationRequest request, Attribution attribution) {
     return readGuarantee()
         .thenCompose(
             guarantee ->
                 guarantee
-                    .map(present -> decideWithGuarantee(request, present))
-                    .orElseGet(() -> refuseWithoutGuarantee(request)));
+                    .map(present -> decideWithGuarantee(request, present, attribution))
+                    .orElseGet(() -> refuseWithoutGuarantee(request, attribution)));
   }
 
   /**
    * Stores the refusal on the policy's shard. It is final if the policy still names no guarantee
    * afterwards, because any attempt that later finds one also finds the refusal.
    */
-  private CompletableFuture<Compensate.Result> refuseWithoutGuarantee(CompensationRequest request) {
+  private CompletableFuture<Compensate.Result> refuseWithoutGuarantee(
+      CompensationRequest request, Attribution attribution) {
     Reply.Refusal refusal =
         new Reply.Refusal(RefusalCode.POLICY_VIOLATION, "the policy names no guarantee wallet");
     CompletableFuture<Compensate.Result> stored = recordRefusal(Policies.SHARD, request, refusal);
@@ -92,12 +96,12 @@ public final class Compensations {
                 .thenCompose(
                     guarantee ->
                         guarantee
-                            .map(added -> decideWithGuarantee(request, added))
+                            .map(added -> decideWithGuarantee(request, added, attribution))
                             .orElse(stored)));
   }
 
   private CompletableFuture<Compensate.Result> decideWithGuarantee(
-      CompensationRequest request, Guarantee guarantee) {
+      CompensationRequest request, Guarantee guarantee, Attribution attribution) {
     Payment claim = request.signedPayment().payment();
     String reference = getReference(request);
     byte[] paymentId = claim.computeId().toBytes();
@@ -115,7 +119,8 @@ public final class Compensations {
                                 createCommand(request, guarantee),
                                 reference,
                                 claim.payer(),
-                                claim.serial()))),
+                                claim.serial()),
+                            attribution)),
         refusal -> recordRefusal(guarantee.wallet().shard(), request, refusal));
   }
 

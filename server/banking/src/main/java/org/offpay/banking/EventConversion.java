@@ -88,6 +88,15 @@ record EventConversion(
           null,
           requireNonNullElse(change.cause().externalReference(), ""));
     }
+    if (event instanceof FeedEvent.KeyChanged change) {
+      return createEvent(EventType.KEY_CHANGE, null, Integer.toString(change.keyVersion()));
+    }
+    if (event instanceof FeedEvent.DeviceChanged change) {
+      return createEvent(
+          change.isRevoked() ? EventType.DEVICE_REVOCATION : EventType.DEVICE_ADDITION,
+          null,
+          change.name());
+    }
     if (event instanceof FeedEvent.DoubleSpent conflict) {
       return createEvent(
           EventType.DOUBLE_SPEND,

@@ -10,7 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.offpay.api.day.TotalsPage;
@@ -25,8 +27,10 @@ import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.command.SetAccountEvents;
 import org.offpay.ledger.api.feed.FeedPage;
 import org.offpay.ledger.api.query.CheckAccountEvents;
+import org.offpay.ledger.api.query.ListAccountEvents;
 import org.offpay.ledger.api.query.ReadFeed;
 import org.offpay.ledger.api.query.ReadShard;
+import org.offpay.ledger.api.query.ReadWallet;
 import org.offpay.ledger.api.query.ReadWalletReferences;
 import org.offpay.protocol.WalletId;
 import org.offpay.transport.Futures;
@@ -78,6 +82,37 @@ public final class FeedService {
                     page.nextCursor(),
                     page.hasMore(),
                     page.oldestCursor()),
+            bank.workers());
+  }
+
+  /** Reads only the wallet's home shard, so the cursors have no position on the others. */
+  public CompletableFuture<EventPage> listAccountEvents(WalletId wallet, PageRange range) {
+    int shard = wallet.shard();
+    LongFunction<Cursor> toCursor =
+        position ->
+            new Cursor(
+                LongStream.rangeClosed(0, shard)
+                    .map(index -> index == shard ? position : 0)
+                    .boxed()
+                    .toList());
+    return bank.ledger()
+        .callHomeShard(wallet, new ReadWallet(wallet))
+        .thenCompose(
+            registered ->
+                bank.ledger()
+                    .callShard(
+                        shard,
+                        new ListAccountEvents(
+                            wallet, range.getStartPosition(shard), range.limit())))
+        .thenApplyAsync(
+            page ->
+                new EventPage(
+                    page.records().stream()
+                        .map(record -> EventConversion.convertRecord(shard, record))
+                        .toList(),
+                    toCursor.apply(page.nextPosition()),
+                    page.nextPosition() < page.endPosition(),
+                    toCursor.apply(page.startPosition())),
             bank.workers());
   }
 

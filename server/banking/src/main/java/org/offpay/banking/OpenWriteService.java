@@ -18,6 +18,7 @@ import org.offpay.api.claim.OpenWriteDetails;
 import org.offpay.api.claim.OpenWriteDetails.State;
 import org.offpay.api.claim.OpenWritePage;
 import org.offpay.api.fraud.CompensationRequest;
+import org.offpay.ledger.api.Attribution;
 import org.offpay.ledger.api.Cbor;
 import org.offpay.ledger.api.Done;
 import org.offpay.ledger.api.OpenWrite;
@@ -25,7 +26,9 @@ import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.Reply;
 import org.offpay.ledger.api.ShardCodec;
 import org.offpay.ledger.api.command.AddOpenWrite;
+import org.offpay.ledger.api.command.Attributed;
 import org.offpay.ledger.api.command.CloseOpenWrite;
+import org.offpay.ledger.api.command.Command;
 import org.offpay.ledger.api.command.FileClaim;
 import org.offpay.ledger.api.command.HoldClaim;
 import org.offpay.ledger.api.command.RefundInstruction;
@@ -96,7 +99,8 @@ public record OpenWriteService(
                         }));
   }
 
-  public CompletableFuture<OpenWriteDetails> decideWrite(OpenWriteDecision decision) {
+  public CompletableFuture<OpenWriteDetails> decideWrite(
+      OpenWriteDecision decision, Attribution attribution) {
     Id id = Id.parse(decision.id());
     return readEntries(id, 1)
         .thenApply(
@@ -112,7 +116,7 @@ public record OpenWriteService(
               }
               return needsApproval(entry) && !Boolean.TRUE.equals(decision.overrideHold())
                   ? completedFuture(describeListedWrite(id.shard(), entry))
-                  : repeatWrite(id, entry);
+                  : repeatWrite(id, entry, attribution);
             });
   }
 
@@ -140,14 +144,15 @@ public record OpenWriteService(
             });
   }
 
-  private CompletableFuture<OpenWriteDetails> repeatWrite(Id id, OpenWrite.Entry entry) {
+  private CompletableFuture<OpenWriteDetails> repeatWrite(
+      Id id, OpenWrite.Entry entry, Attribution attribution) {
     OpenWrite write = entry.write();
     CompletableFuture<WalletId> wallet =
         write.walletReference() == null
             ? completedFuture(findWallet(write))
             : bank.ledger().findRegistration(write.walletReference());
     return wallet
-        .thenCompose(found -> executeWrite(found, entry))
+        .thenCompose(found -> executeWrite(found, entry, attribution))
         .handle(
             (result, error) -> {
               if (error == null) {
@@ -176,28 +181,31 @@ public record OpenWriteService(
             });
   }
 
-  private CompletableFuture<?> executeWrite(WalletId wallet, OpenWrite.Entry entry) {
+  /** A transfer keeps its sender's attribution. Any other write gets that of the operator. */
+  private CompletableFuture<?> executeWrite(
+      WalletId wallet, OpenWrite.Entry entry, Attribution attribution) {
     OpenWrite write = entry.write();
     return switch (write.kind()) {
       case DEPOSIT ->
           transactions.depositFunds(
-              TransactionRequest.of(wallet, write.amount(), write.reference()));
+              TransactionRequest.of(wallet, write.amount(), write.reference()), attribution);
       case WITHDRAWAL, ADVANCE ->
           transactions.withdrawFunds(
-              TransactionRequest.of(wallet, write.amount(), write.reference()));
+              TransactionRequest.of(wallet, write.amount(), write.reference()), attribution);
       case TRANSFER, CHARGEBACK ->
           transfers.executeInstruction(
               wallet, null, Cbor.decode(write.details(), TransferInstruction.class));
-      case ACTIVATION -> changeStatus(wallet, AccountStatus.ACTIVE, entry);
-      case BLOCK -> changeStatus(wallet, AccountStatus.BLOCKED, entry);
-      case FREEZE -> changeStatus(wallet, AccountStatus.FROZEN, entry);
+      case ACTIVATION -> changeStatus(wallet, AccountStatus.ACTIVE, entry, attribution);
+      case BLOCK -> changeStatus(wallet, AccountStatus.BLOCKED, entry, attribution);
+      case FREEZE -> changeStatus(wallet, AccountStatus.FROZEN, entry, attribution);
       case REFUND -> executeRefund(wallet, entry);
       case COMPENSATION ->
           compensations.compensatePayee(
               new CompensationRequest(
                   SignedPayment.decode(write.details()),
                   "open-write-" + UUID.randomUUID(),
-                  write.amount()));
+                  write.amount()),
+              attribution);
       case CLAIM -> {
         FileClaim claim = (FileClaim) ShardCodec.decodeRequest(write.details());
         yield write.reference().startsWith(HoldClaim.REFERENCE_PREFIX)
@@ -205,13 +213,17 @@ public record OpenWriteService(
             : claims.executeFiling(claim);
       }
       case DEVICE, KEY_REPLACEMENT ->
-          bank.ledger().callHomeShard(wallet, ShardCodec.decodeRequest(write.details()));
+          bank.ledger()
+              .callHomeShard(
+                  wallet,
+                  Attributed.wrap(
+                      (Command<?>) ShardCodec.decodeRequest(write.details()), attribution));
     };
   }
 
   /** The operator's approval makes a held change a new one, unless it states its time. */
   private CompletableFuture<?> changeStatus(
-      WalletId wallet, AccountStatus status, OpenWrite.Entry entry) {
+      WalletId wallet, AccountStatus status, OpenWrite.Entry entry, Attribution attribution) {
     OpenWrite write = entry.write();
     Long appliedAtMillis = null;
     if (write.details().length > 0) {
@@ -220,7 +232,7 @@ public record OpenWriteService(
       appliedAtMillis = 0L;
     }
     return transactions.changeStatus(
-        wallet, new StatusChange(status, write.reference(), appliedAtMillis));
+        wallet, new StatusChange(status, write.reference(), appliedAtMillis), attribution);
   }
 
   /**

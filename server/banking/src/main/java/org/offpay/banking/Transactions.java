@@ -16,6 +16,7 @@ import org.offpay.api.bank.StatusChange;
 import org.offpay.api.bank.Transaction;
 import org.offpay.api.bank.Transaction.TransactionType;
 import org.offpay.api.bank.TransactionRequest;
+import org.offpay.ledger.api.Attribution;
 import org.offpay.ledger.api.ExternalTransaction;
 import org.offpay.ledger.api.ExternalTransaction.Kind;
 import org.offpay.ledger.api.OpenWrite;
@@ -24,6 +25,7 @@ import org.offpay.ledger.api.RefusalException;
 import org.offpay.ledger.api.Reply;
 import org.offpay.ledger.api.WalletProfile;
 import org.offpay.ledger.api.WalletStatus;
+import org.offpay.ledger.api.command.Attributed;
 import org.offpay.ledger.api.command.Command;
 import org.offpay.ledger.api.command.Deposit;
 import org.offpay.ledger.api.command.RecordRefusal;
@@ -56,30 +58,36 @@ public final class Transactions {
     RecordRefusal<ExternalTransaction> createCommand(WalletId wallet, Reply.Refusal refusal);
   }
 
-  public CompletableFuture<Transaction> depositFunds(TransactionRequest request) {
+  public CompletableFuture<Transaction> depositFunds(
+      TransactionRequest request, Attribution attribution) {
     return decideRequest(
         request,
         Kind.DEPOSIT,
         wallet ->
             ledger.callHomeShard(
-                wallet, new Deposit(wallet, request.amount(), request.externalReference())));
+                wallet,
+                Attributed.wrap(
+                    new Deposit(wallet, request.amount(), request.externalReference()),
+                    attribution)));
   }
 
-  public CompletableFuture<Transaction> withdrawFunds(TransactionRequest request) {
+  public CompletableFuture<Transaction> withdrawFunds(
+      TransactionRequest request, Attribution attribution) {
     return decideRequest(
         request,
         Kind.WITHDRAWAL,
         wallet ->
             ledger.executeDebit(
-                new Withdraw(wallet, request.amount(), request.externalReference())));
+                new Withdraw(wallet, request.amount(), request.externalReference()), attribution));
   }
 
-  public CompletableFuture<Transaction> changeStatus(WalletId wallet, StatusChange change) {
+  public CompletableFuture<Transaction> changeStatus(
+      WalletId wallet, StatusChange change, Attribution attribution) {
     String reference = change.externalReference();
     SetWalletStatus command =
         new SetWalletStatus(wallet, WalletStatus.valueOf(change.status().name()), reference);
     Long appliedAtMillis = change.appliedAtMillis();
-    // The plain command also works while the nodes are being upgraded.
+
     Command<ExternalTransaction> request =
         appliedAtMillis != null && bank.isRestored()
             ? new SetOrderedStatus(command, appliedAtMillis)
@@ -87,7 +95,7 @@ public final class Transactions {
     return decideTransaction(
         wallet,
         reference,
-        () -> ledger.callHomeShard(wallet, request),
+        () -> ledger.callHomeShard(wallet, Attributed.wrap(request, attribution)),
         createRefusalFactory(reference, command.getKind(), 0));
   }
 

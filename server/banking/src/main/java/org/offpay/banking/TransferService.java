@@ -27,7 +27,8 @@ import org.offpay.protocol.WalletId;
 public record TransferService(
     LedgerClient ledger, Transactions transactions, PaymentRefunds refunds) {
 
-  public CompletableFuture<Transaction> transferFunds(TransferRequest request, String actor) {
+  public CompletableFuture<Transaction> transferFunds(
+      TransferRequest request, Attribution attribution) {
     return executeInstruction(
         request.wallet(),
         request.walletReference(),
@@ -38,10 +39,11 @@ public record TransferService(
             request.recipientReference(),
             null,
             requireNonNullElse(request.narrative(), ""),
-            new Attribution(actor, requireNonNullElse(request.reason(), ""))));
+            attribution));
   }
 
-  public CompletableFuture<Transaction> chargeBack(ChargebackRequest request, String actor) {
+  public CompletableFuture<Transaction> chargeBack(
+      ChargebackRequest request, Attribution attribution) {
     TransferInstruction instruction =
         new TransferInstruction(
             request.externalReference(),
@@ -50,7 +52,7 @@ public record TransferService(
             null,
             new TransferInstruction.DisputedSale(request.serial(), request.paymentId().toBytes()),
             requireNonNullElse(request.narrative(), ""),
-            new Attribution(actor, requireNonNullElse(request.reason(), "")));
+            attribution);
     // The payer's next synchronization asks her home shard alone whether she has a refund.
     return executeInstruction(request.payee(), null, instruction)
         .thenCompose(

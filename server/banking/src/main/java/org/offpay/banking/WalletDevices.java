@@ -7,8 +7,10 @@ import org.offpay.api.bank.DevicePage;
 import org.offpay.api.bank.DeviceRegistration;
 import org.offpay.api.wallet.WalletDevice;
 import org.offpay.api.wallet.WalletDevice.DeviceStatus;
+import org.offpay.ledger.api.Attribution;
 import org.offpay.ledger.api.DeviceRecord;
 import org.offpay.ledger.api.command.AddDevice;
+import org.offpay.ledger.api.command.Attributed;
 import org.offpay.ledger.api.command.RevokeDevice;
 import org.offpay.ledger.api.query.ListDevices;
 import org.offpay.ledgerclient.LedgerClient;
@@ -27,16 +29,20 @@ public final class WalletDevices {
   }
 
   @SuppressWarnings("NullAway") // javac 17 drops @Nullable from an array in a compact constructor.
-  public CompletableFuture<WalletDevice> addDevice(WalletId wallet, DeviceRegistration device) {
+  public CompletableFuture<WalletDevice> addDevice(
+      WalletId wallet, DeviceRegistration device, Attribution attribution) {
     AddDevice command =
         new AddDevice(
             wallet, device.name(), device.mayRefund(), WalletService.encodeKey(device.publicKey()));
-    return ledger.writeToHomeShard(wallet, command).thenApply(WalletDevices::describeDevice);
+    return ledger
+        .writeToHomeShard(wallet, Attributed.wrap(command, attribution))
+        .thenApply(WalletDevices::describeDevice);
   }
 
-  public CompletableFuture<WalletDevice> revokeDevice(WalletId wallet, String name) {
+  public CompletableFuture<WalletDevice> revokeDevice(
+      WalletId wallet, String name, Attribution attribution) {
     return ledger
-        .writeToHomeShard(wallet, new RevokeDevice(wallet, name))
+        .writeToHomeShard(wallet, Attributed.wrap(new RevokeDevice(wallet, name), attribution))
         .thenApply(WalletDevices::describeDevice);
   }
 

@@ -19,6 +19,7 @@ import org.offpay.api.bank.StatusReason;
 import org.offpay.api.bank.WalletDetails;
 import org.offpay.api.wallet.Balance;
 import org.offpay.api.wallet.Consistency;
+import org.offpay.ledger.api.Attribution;
 import org.offpay.ledger.api.Done;
 import org.offpay.ledger.api.EntryFormat;
 import org.offpay.ledger.api.RefusalCode;
@@ -26,6 +27,7 @@ import org.offpay.ledger.api.Reply;
 import org.offpay.ledger.api.StatusCause;
 import org.offpay.ledger.api.WalletProfile;
 import org.offpay.ledger.api.WalletStatus;
+import org.offpay.ledger.api.command.Attributed;
 import org.offpay.ledger.api.command.ReplaceKey;
 import org.offpay.ledger.api.command.ReplaceKeyByReference;
 import org.offpay.ledger.api.query.FindDevice;
@@ -52,13 +54,15 @@ public final class WalletService {
     this.bank = bank;
   }
 
-  public CompletableFuture<RegisteredWallet> registerWallet(Registration registration) {
+  public CompletableFuture<RegisteredWallet> registerWallet(
+      Registration registration, Attribution attribution) {
     return bank.ledger()
         .registerWallet(
             registration.externalReference(),
             requireNonNullElse(registration.displayName(), ""),
             encodeKey(registration.publicKey()),
-            registration.formerWallet())
+            registration.formerWallet(),
+            attribution)
         .thenCompose(
             result ->
                 bank.markNoEarlyWrites(result.wallet(), registration.externalReference())
@@ -101,7 +105,8 @@ public final class WalletService {
 
   /** Works while other shards are down, because it locks out a stolen phone. */
   @SuppressWarnings("NullAway") // javac 17 drops @Nullable from an array in a compact constructor.
-  public CompletableFuture<WalletDetails> replaceKey(WalletId wallet, KeyReplacement replacement) {
+  public CompletableFuture<WalletDetails> replaceKey(
+      WalletId wallet, KeyReplacement replacement, Attribution attribution) {
     ReplaceKey command =
         new ReplaceKey(
             wallet, replacement.expectedKeyVersion(), encodeKey(replacement.publicKey()));
@@ -109,7 +114,10 @@ public final class WalletService {
     CompletableFuture<Done> attempt =
         bank.ledger()
             .writeToHomeShard(
-                wallet, reference == null ? command : new ReplaceKeyByReference(command, reference))
+                wallet,
+                Attributed.wrap(
+                    reference == null ? command : new ReplaceKeyByReference(command, reference),
+                    attribution))
             .thenApply(profile -> new Done());
     return attempt
         .exceptionallyCompose(

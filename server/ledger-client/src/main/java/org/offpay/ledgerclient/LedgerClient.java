@@ -12,12 +12,14 @@ import org.offpay.cluster.config.DocumentType;
 import org.offpay.cluster.config.FileNames;
 import org.offpay.cluster.config.Topology;
 import org.offpay.cluster.tls.TlsCredentials;
+import org.offpay.ledger.api.Attribution;
 import org.offpay.ledger.api.Done;
 import org.offpay.ledger.api.FlushOutbox;
 import org.offpay.ledger.api.Limits;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
 import org.offpay.ledger.api.ShardRequest;
+import org.offpay.ledger.api.command.Attributed;
 import org.offpay.ledger.api.command.Command;
 import org.offpay.ledger.api.command.CreateWallet;
 import org.offpay.ledger.api.command.Debit;
@@ -162,13 +164,21 @@ public final class LedgerClient implements AutoCloseable {
 
   /** Executes {@code debit}. It succeeds if the balance covers it, credits in transit included. */
   public <R> CompletableFuture<R> executeDebit(Debit<R> debit) {
+    return executeDebit(debit, null);
+  }
+
+  /** As {@link #executeDebit(Debit)}, for a debit that the bank makes. */
+  public <R> CompletableFuture<R> executeDebit(Debit<R> debit, @Nullable Attribution attribution) {
     WalletId wallet = debit.wallet();
     return Futures.recoverRefusal(
-        callHomeShard(wallet, debit),
+        callHomeShard(wallet, Attributed.wrap(debit, attribution)),
         RefusalCode.INSUFFICIENT_FUNDS,
         () ->
             flushOutboxes(wallet)
-                .thenCompose(done -> callShard(wallet.shard(), debit.afterFlush())));
+                .thenCompose(
+                    done ->
+                        callShard(
+                            wallet.shard(), Attributed.wrap(debit.afterFlush(), attribution))));
   }
 
   /** Sends one shard's credits to another now. It never fails, and waits at most 2 s. */
@@ -183,7 +193,7 @@ public final class LedgerClient implements AutoCloseable {
    */
   public CompletableFuture<RegisterWallet.Result> registerWallet(
       String externalReference, String displayName, byte @Nullable [] publicKey) {
-    return registerWallet(externalReference, displayName, publicKey, null);
+    return registerWallet(externalReference, displayName, publicKey, null, null);
   }
 
   /** With {@code formerWallet}, registers as {@link RegisterFormerWallet} describes. */
@@ -191,7 +201,8 @@ public final class LedgerClient implements AutoCloseable {
       String externalReference,
       String displayName,
       byte @Nullable [] publicKey,
-      @Nullable WalletId formerWallet) {
+      @Nullable WalletId formerWallet,
+      @Nullable Attribution attribution) {
     return prepareRegistration(externalReference, displayName, publicKey, formerWallet)
         .thenCompose(
             registration ->
@@ -199,7 +210,8 @@ public final class LedgerClient implements AutoCloseable {
                     registration,
                     formerWallet == null
                         ? registration
-                        : new RegisterFormerWallet(registration, formerWallet)));
+                        : new RegisterFormerWallet(registration, formerWallet),
+                    attribution));
   }
 
   /** Gets the answer that {@code registerWallet} would get now, and changes nothing. */
@@ -273,16 +285,20 @@ public final class LedgerClient implements AutoCloseable {
   }
 
   private CompletableFuture<RegisterWallet.Result> executeRegistration(
-      RegisterWallet registration, Command<RegisterWallet.Result> command) {
+      RegisterWallet registration,
+      Command<RegisterWallet.Result> command,
+      @Nullable Attribution attribution) {
     int directoryShard = getDirectoryShard(registration.externalReference());
     return shardClient
-        .call(directoryShard, command)
+        .call(directoryShard, Attributed.wrap(command, attribution))
         .thenCompose(
             result -> {
               WalletId wallet = result.wallet();
               return wallet.shard() == directoryShard
                   ? CompletableFuture.completedFuture(result)
-                  : callShard(wallet.shard(), new CreateWallet(wallet, registration))
+                  : callShard(
+                          wallet.shard(),
+                          Attributed.wrap(new CreateWallet(wallet, registration), attribution))
                       .thenApply(done -> result);
             });
   }

@@ -1,6 +1,7 @@
 package org.offpay.ledger;
 
 import org.offpay.ledger.api.Cbor;
+import org.offpay.ledger.api.DeviceRecord;
 import org.offpay.ledger.api.Done;
 import org.offpay.ledger.api.EntryFormat;
 import org.offpay.ledger.api.Evidence;
@@ -53,6 +54,16 @@ record AccountEvents(RowStore rows, ShardFormat format, ShardClock clock, Feed f
     appendEvent(new FeedEvent.StatusChanged(clock.getTimeMillis(), wallet, cause));
   }
 
+  void recordKeyChange(WalletId wallet, int keyVersion) {
+    appendEvent(new FeedEvent.KeyChanged(clock.getTimeMillis(), wallet, keyVersion));
+  }
+
+  void recordDeviceChange(WalletId wallet, DeviceRecord device) {
+    appendEvent(
+        new FeedEvent.DeviceChanged(
+            clock.getTimeMillis(), wallet, device.name(), device.revoked()));
+  }
+
   /** An overspend has its event already, as a recorded decision. */
   void recordProof(Evidence proof) {
     if (proof.outcome() == Outcome.SERIAL_CONFLICT) {
@@ -62,7 +73,7 @@ record AccountEvents(RowStore rows, ShardFormat format, ShardClock clock, Feed f
 
   private void appendEvent(FeedEvent.AccountEvent event) {
     if (isEnabled()) {
-      feed.appendUnindexed(event);
+      feed.appendAccountEvent(event);
     }
   }
 

@@ -10,9 +10,11 @@ import org.offpay.ledger.api.Limits;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
 import org.offpay.ledger.api.feed.FeedCodec;
+import org.offpay.ledger.api.feed.FeedEvent;
 import org.offpay.ledger.api.feed.FeedPage;
 import org.offpay.ledger.api.feed.FeedPositions;
 import org.offpay.ledger.api.feed.FeedRecord;
+import org.offpay.ledger.api.query.ListAccountEvents;
 import org.offpay.ledger.api.query.ListPayments;
 import org.offpay.ledger.api.query.ReadFeed;
 import org.offpay.ledger.api.query.ReadStatement;
@@ -106,6 +108,25 @@ record ArchiveQueries(
             false,
             query.limit());
     return new StatementScan(this, unfiltered, firstPostedSerial).readPage().page();
+  }
+
+  FeedPage listAccountEvents(ListAccountEvents query) {
+    long fromIndex = Math.max(startIndex, positions.toIndex(query.fromPosition()));
+    long[] indexes =
+        archive.listPostings(
+            DevicePostings.computeAccountKey(query.wallet()), fromIndex, query.limit());
+    List<FeedRecord> records =
+        readRecords(Arrays.stream(indexes)).stream()
+            .filter(
+                record ->
+                    record.decode() instanceof FeedEvent.AccountEvent event
+                        && event.wallet().equals(query.wallet()))
+            .toList();
+    return createPage(
+        records,
+        indexes.length < query.limit()
+            ? endIndex
+            : Math.min(endIndex, indexes[indexes.length - 1] + 1));
   }
 
   ListPayments.Result listPayments(ListPayments query) {

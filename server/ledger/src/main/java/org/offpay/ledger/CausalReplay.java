@@ -13,6 +13,7 @@ import org.offpay.ledger.ClaimRows.Claim;
 import org.offpay.ledger.api.AllowanceTerms;
 import org.offpay.ledger.api.command.AcknowledgeTransfer;
 import org.offpay.ledger.api.command.ApplyTransfer;
+import org.offpay.ledger.api.command.Attributed;
 import org.offpay.ledger.api.command.ChargeBack;
 import org.offpay.ledger.api.command.Command;
 import org.offpay.ledger.api.command.CompensateClaim;
@@ -122,6 +123,9 @@ public final class CausalReplay {
   }
 
   private @Nullable Cause findCause(int shard, Command<?> command) {
+    if (command instanceof Attributed<?> attributed) {
+      return attributed.decodeCommand().map(inner -> findCause(shard, inner)).orElse(null);
+    }
     if (command instanceof ApplyTransfer transfer) {
       return new Cause(
           transfer.sourceShard(),

@@ -8,6 +8,7 @@ import org.offpay.ledger.api.feed.FeedCodec;
 import org.offpay.ledger.api.feed.FeedEvent;
 import org.offpay.ledger.api.feed.RefundOrigin;
 import org.offpay.protocol.DeviceId;
+import org.offpay.protocol.WalletId;
 
 /**
  * Names the posting lists of devices, which exist from entry format 5 on. A key is negative, unlike
@@ -24,6 +25,13 @@ final class DevicePostings {
 
   static long computeKey(long wallet, byte[] id) {
     return computeKey(wallet, BigEndian.getLong(Arrays.copyOf(id, Long.BYTES), 0));
+  }
+
+  /**
+   * Returns the key of the wallet's account events. A device's id leaves the second bit unchanged.
+   */
+  static long computeAccountKey(WalletId wallet) {
+    return computeKey(wallet.value(), 0L) ^ (1L << (Long.SIZE - 2));
   }
 
   /** Returns the keys of the devices whose statements show a refund or a compensation. */

@@ -23,8 +23,10 @@ import org.offpay.protocol.WalletKey;
 final class Devices {
   private final RowStore rows;
   private final Wallets wallets;
+  private final AccountEvents events;
 
-  Devices(RowStore rows, Wallets wallets) {
+  Devices(RowStore rows, Wallets wallets, AccountEvents events) {
+    this.events = events;
     this.rows = rows;
     this.wallets = wallets;
   }
@@ -45,7 +47,9 @@ final class Devices {
               command.publicKey(),
               command.publicKey() != null,
               false);
-      return setKey(wallet, added, command.publicKey());
+      DeviceRecord stored = setKey(wallet, added, command.publicKey());
+      events.recordDeviceChange(wallet, stored);
+      return stored;
     }
     if (existing == null || !isRetry(command, existing)) {
       throw new RefusalException(
@@ -80,14 +84,17 @@ final class Devices {
           Table.RESERVED_DEVICE_NAME.createKey(command.name(), wallet.value()), Table.NO_VALUE);
     }
     DeviceRecord device = getByName(wallet, command.name());
-    return putDevice(
-        wallet,
+    DeviceRecord revoked =
         new DeviceRecord(
             device.name(),
             device.mayRefund(),
             device.publicKey(),
             device.registeredWithKey(),
-            true));
+            true);
+    if (!device.revoked()) {
+      events.recordDeviceChange(wallet, revoked);
+    }
+    return putDevice(wallet, revoked);
   }
 
   DeviceRecord getByName(WalletId wallet, String name) {

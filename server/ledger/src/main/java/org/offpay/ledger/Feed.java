@@ -5,7 +5,9 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.offpay.ledger.api.AllowanceTerms;
+import org.offpay.ledger.api.Attribution;
 import org.offpay.ledger.api.Cbor;
 import org.offpay.ledger.api.Done;
 import org.offpay.ledger.api.EntryFormat;
@@ -53,6 +55,7 @@ final class Feed {
   private final byte[] paymentRecord = new byte[FeedCodec.RECORD_LENGTH];
   private FeedPositions positions;
   private TimeRuns timeRuns;
+  private @Nullable Attribution attribution;
   private long startPosition;
   private long endPosition;
 
@@ -208,17 +211,23 @@ final class Feed {
   }
 
   long append(FeedEvent event) {
-    return appendRecord(FeedCodec.encode(event), event.wallet());
+    return appendRecord(FeedCodec.encode(event), event.wallet(), event.wallet().value());
   }
 
-  /** Appends an event that no statement shows. */
-  void appendUnindexed(FeedEvent.AccountEvent event) {
-    advanceEnd(archive.append(FeedCodec.encode(event)));
+  /** Appends an event to a posting list that no statement reads. */
+  void appendAccountEvent(FeedEvent.AccountEvent event) {
+    appendRecord(
+        FeedCodec.encode(event), event.wallet(), DevicePostings.computeAccountKey(event.wallet()));
+  }
+
+  /** Gives each record that is appended from now on a note, or none if {@code next} is null. */
+  void setAttribution(@Nullable Attribution next) {
+    attribution = next;
   }
 
   /** Appends the {@code record} of money that moved from {@code sender} to {@code recipient}. */
   void appendTransfer(byte[] record, WalletId sender, WalletId recipient) {
-    long position = appendRecord(record, sender);
+    long position = appendRecord(record, sender, sender.value());
     if (!recipient.equals(sender)) {
       archive.indexWallet(recipient.value(), position);
     }
@@ -333,9 +342,12 @@ final class Feed {
     }
   }
 
-  private long appendRecord(byte[] record, WalletId wallet) {
+  private long appendRecord(byte[] record, WalletId wallet, long postingKey) {
     long position = advanceEnd(archive.append(record));
-    archive.indexWallet(wallet.value(), position);
+    archive.indexWallet(postingKey, position);
+    if (attribution != null) {
+      annotateLastRecord(wallet, new EventNote(attribution, "", null));
+    }
     return position;
   }
 

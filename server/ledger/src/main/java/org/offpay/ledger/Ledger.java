@@ -18,6 +18,7 @@ import org.offpay.ledger.api.WalletProfile;
 import org.offpay.ledger.api.command.ApplyTransfer;
 import org.offpay.ledger.api.command.IssueAllowance;
 import org.offpay.ledger.api.query.ExpiryState;
+import org.offpay.ledger.api.query.ListAccountEvents;
 import org.offpay.ledger.api.query.ListDeniedAllowances;
 import org.offpay.ledger.api.query.ListPayments;
 import org.offpay.ledger.api.query.Query;
@@ -68,6 +69,7 @@ public final class Ledger {
             new StatementScan(openArchive(), query, getFirstPostedSerial(query.wallet()))
                 .readPage());
     scanHandlers.add(ReadNames.class, this::readNames);
+    scanHandlers.add(ListAccountEvents.class, query -> openArchive().listAccountEvents(query));
     scanHandlers.add(
         ReadWalletReferences.class,
         query ->

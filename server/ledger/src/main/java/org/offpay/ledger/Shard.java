@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.offpay.ledger.api.Cbor;
 import org.offpay.ledger.api.Done;
 import org.offpay.ledger.api.EntryFormat;
+import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.Reply;
 import org.offpay.ledger.api.TransferBatch;
 import org.offpay.ledger.api.WalletProfile;
@@ -15,6 +16,7 @@ import org.offpay.ledger.api.command.AddDevice;
 import org.offpay.ledger.api.command.AdvanceClock;
 import org.offpay.ledger.api.command.AdvanceExpiry;
 import org.offpay.ledger.api.command.ApplyTransfer;
+import org.offpay.ledger.api.command.Attributed;
 import org.offpay.ledger.api.command.Command;
 import org.offpay.ledger.api.command.Compensate;
 import org.offpay.ledger.api.command.CompensateClaim;
@@ -115,7 +117,7 @@ final class Shard {
     expiry = new Expiry(rows, clock);
     restore = new RestoreState(rows);
     wallets = new Wallets(rows, resident.accounts, format, restore);
-    devices = new Devices(rows, wallets);
+
     clock.holdExpiryUntil(restore.getPoint().graceEndMillis());
     openWrites = new OpenWrites(rows, format, clock, restore);
     requests = new WalletRequests(rows, clock, wallets, resident.accounts);
@@ -125,7 +127,8 @@ final class Shard {
     wallets.setStatusListener(events::recordStatusChange);
     registrations =
         new Registrations(number, rows, format, wallets, restore, events, stored.walletCount());
-    keys = new WalletKeys(rows, format, clock, wallets, requests, devices, openWrites);
+    devices = new Devices(rows, wallets, events);
+    keys = new WalletKeys(rows, format, clock, wallets, requests, devices, openWrites, events);
     transfers = new Transfers(number, format, clock, wallets, stored.transfers());
     LiveAllowances live = resident.allowances;
     allowances = new Allowances(rows, clock, wallets, feed, live, restore);
@@ -173,7 +176,10 @@ final class Shard {
                 + " is not valid in log entry format "
                 + entry.formatVersion());
       }
-      replies.add(handlers.handle(command));
+      replies.add(
+          command instanceof Attributed<?> attributed
+              ? applyAttributed(attributed)
+              : handlers.handle(command));
     }
     long[] decisions = settlement.decideAll(entry.payments());
     if (!entry.holdsExpiry()) {
@@ -187,6 +193,20 @@ final class Shard {
     feed.truncate();
     resident.flushExcess();
     return new EntryResult(replies, decisions);
+  }
+
+  private Reply applyAttributed(Attributed<?> attributed) {
+    feed.setAttribution(attributed.attribution());
+    Reply reply =
+        attributed
+            .decodeCommand()
+            .map(handlers::handle)
+            .orElseGet(
+                () ->
+                    new Reply.Refusal(
+                        RefusalCode.INVALID_ARGUMENT, "encoded_command is malformed"));
+    feed.setAttribution(null);
+    return reply;
   }
 
   /** Writes the state that lives in memory to the rows. */

@@ -38,6 +38,7 @@ final class WalletKeys {
   private final WalletRequests requests;
   private final Devices devices;
   private final OpenWrites openWrites;
+  private final AccountEvents events;
 
   record FormerKey(byte @Nullable [] publicKey, WalletRequests.LatestRequest latestRequest) {}
 
@@ -48,7 +49,9 @@ final class WalletKeys {
       Wallets wallets,
       WalletRequests requests,
       Devices devices,
-      OpenWrites openWrites) {
+      OpenWrites openWrites,
+      AccountEvents events) {
+    this.events = events;
     this.openWrites = openWrites;
     this.rows = rows;
     this.format = format;
@@ -126,6 +129,7 @@ final class WalletKeys {
             command.expectedKeyVersion() + 1,
             old.status());
     wallets.putProfile(wallet, replaced);
+    events.recordKeyChange(wallet, replaced.keyVersion());
     return replaced;
   }
 

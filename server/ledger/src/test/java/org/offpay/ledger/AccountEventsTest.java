@@ -1,23 +1,39 @@
 package org.offpay.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.ledger.api.AllowanceTerms;
+import org.offpay.ledger.api.Attribution;
 import org.offpay.ledger.api.EntryFormat;
 import org.offpay.ledger.api.Limits;
+import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.StatusCause;
 import org.offpay.ledger.api.WalletStatus;
+import org.offpay.ledger.api.command.AddDevice;
+import org.offpay.ledger.api.command.Attributed;
+import org.offpay.ledger.api.command.Command;
+import org.offpay.ledger.api.command.Deposit;
+import org.offpay.ledger.api.command.ReplaceKey;
+import org.offpay.ledger.api.command.RevokeDevice;
+import org.offpay.ledger.api.command.SealOutbox;
 import org.offpay.ledger.api.command.SetAccountEvents;
 import org.offpay.ledger.api.command.SetWalletStatus;
+import org.offpay.ledger.api.command.Withdraw;
+import org.offpay.ledger.api.feed.EventNote;
 import org.offpay.ledger.api.feed.FeedCodec;
 import org.offpay.ledger.api.feed.FeedEvent;
+import org.offpay.ledger.api.feed.FeedPage;
 import org.offpay.ledger.api.feed.FeedRecord;
 import org.offpay.ledger.api.query.CheckAccountEvents;
+import org.offpay.ledger.api.query.ListAccountEvents;
 import org.offpay.ledger.api.query.ReadFeed;
 import org.offpay.ledger.api.query.ReadStatement;
 import org.offpay.protocol.Outcome;
@@ -74,6 +90,51 @@ class AccountEventsTest {
     WalletId wallet = shard.createWallet(0);
 
     assertThat(readAccountEvents()).extracting(FeedEvent::wallet).containsExactly(wallet);
+  }
+
+  @Test
+  void listAccountEvents_attributedCommandsSentTwice_hasEachChangeOnceWithItsFirstActor() {
+    WalletId wallet = shard.createWallet(0);
+    shard.createWallet(0);
+    List<Command<?>> commands =
+        List.of(
+            new Deposit(wallet, 5, "deposit"),
+            new ReplaceKey(wallet, 0, null),
+            new AddDevice(wallet, "Till", true, null),
+            new RevokeDevice(wallet, "Till"));
+    for (String actor : List.of("first", "second")) {
+      commands.forEach(
+          command -> shard.call(Attributed.wrap(command, new Attribution(actor, "ticket"))));
+    }
+    shard.assertRefused(
+        Attributed.wrap(new Withdraw(wallet, 6, "refused"), new Attribution("third", "")),
+        RefusalCode.INSUFFICIENT_FUNDS);
+    shard.call(new SetWalletStatus(wallet, WalletStatus.FROZEN, "without actor"));
+
+    FeedPage first = shard.call(new ListAccountEvents(wallet, 0, 2));
+    FeedPage rest = shard.call(new ListAccountEvents(wallet, first.nextPosition(), 10));
+
+    EventNote note = new EventNote(new Attribution("first", "ticket"), "", null);
+    assertThat(Stream.concat(first.records().stream(), rest.records().stream()))
+        .map(
+            record -> record.decode().getClass().getSimpleName(),
+            record -> FeedCodec.findNote(record.bytes()))
+        .containsExactly(
+            tuple("Registered", null),
+            tuple("KeyChanged", note),
+            tuple("DeviceChanged", note),
+            tuple("DeviceChanged", note),
+            tuple("StatusChanged", null));
+    assertThat(rest.nextPosition()).isEqualTo(rest.endPosition());
+    assertThat(shard.call(new ReadStatement(wallet, 0, 10)).records())
+        .map(record -> FeedCodec.findNote(record.bytes()))
+        .containsExactly(note);
+  }
+
+  @Test
+  void wrap_commandThatOnlyNodesMaySend_isRefused() {
+    assertThatThrownBy(() -> Attributed.wrap(new SealOutbox(0), new Attribution("gateway", "")))
+        .hasMessage("SealOutbox takes no attribution");
   }
 
   @Test

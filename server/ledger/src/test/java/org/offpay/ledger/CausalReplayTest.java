@@ -14,6 +14,7 @@ import org.offpay.ledger.api.AllowanceTerms;
 import org.offpay.ledger.api.Limits;
 import org.offpay.ledger.api.command.AcknowledgeTransfer;
 import org.offpay.ledger.api.command.ApplyTransfer;
+import org.offpay.ledger.api.command.Attributed;
 import org.offpay.ledger.api.command.Compensate;
 import org.offpay.ledger.api.command.CompensateClaim;
 import org.offpay.ledger.api.command.CreateWallet;
@@ -117,6 +118,17 @@ class CausalReplayTest {
     TestPayment payment = TestPayment.create(allowances.get(0), 0, allowances.get(1).wallet(), 10);
     shards.get(0).settle(payment);
     shards.get(1).call(TestTransfers.createChargeback(payment, 10, "dispute"));
+
+    assertLastEntryOfShard1NeedsThatOfShard0();
+  }
+
+  @Test
+  void replay_attributedCreationOfUnsavedRegistration_stopsBeforeIt() {
+    RegisterWallet registration = new RegisterWallet("elsewhere", 1, "", null);
+    WalletId wallet = shards.get(0).call(registration).wallet();
+    shards
+        .get(1)
+        .call(Attributed.wrap(new CreateWallet(wallet, registration), TestTransfers.CLERK));
 
     assertLastEntryOfShard1NeedsThatOfShard0();
   }

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.offpay.ledger.api.Limits;
 import org.offpay.ledger.api.ShardCodec;
 import org.offpay.ledger.api.ShardRequest;
+import org.offpay.ledger.api.command.Attributed;
 import org.offpay.protocol.PaymentLayout;
 import org.offpay.protocol.WalletId;
 
@@ -71,6 +72,13 @@ record RandomRequests(Random random, RestoredShard fixture) {
     if (type == String.class) {
       return selectValue(
           List.of("", "a", "customer-0", "x".repeat(Limits.MAX_TEXT_BYTES), "x".repeat(1_000)));
+    }
+    if (name.equals("encodedCommand")) {
+      byte[] encoded =
+          ShardCodec.encodeRequest(generateRequest(selectValue(Attributed.PERMITTED_TYPES)));
+      return random.nextInt(8) > 0
+          ? encoded
+          : Arrays.copyOf(encoded, 1 + random.nextInt(encoded.length));
     }
     if (type == byte[].class) {
       return name.equals("signedPayment")

@@ -44,7 +44,7 @@ public enum Service {
       case PAYMENTS, VERDICTS, VERDICT_CACHE, PACKET_COPIES -> role.isGateway();
       case RAFT, RECOVERY, TOPOLOGY_OFFER, FREE_MEMORY -> role == Role.NODE;
       case BALANCES, LEGACY_BALANCES -> role != Role.NODE;
-      case ADMINISTRATION -> role == Role.OPERATOR;
+      case ADMINISTRATION -> role.mayAdministerCluster();
     };
   }
 }

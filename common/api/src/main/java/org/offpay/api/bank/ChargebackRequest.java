@@ -20,9 +20,7 @@ public record ChargebackRequest(
     @JsonPropertyDescription("The idempotency key, unique within the payee's wallet.")
         String externalReference,
     @JsonPropertyDescription("Up to 140 characters, which both wallets' statements show.")
-        @Nullable String narrative,
-    @JsonPropertyDescription("Up to 140 characters, which only the bank sees.")
-        @Nullable String reason) {
+        @Nullable String narrative) {
   public ChargebackRequest {
     Validation.require("payee", payee);
     Validation.require("payer", payer);
@@ -31,7 +29,6 @@ public record ChargebackRequest(
     Validation.checkAmount("amount", amount);
     Validation.checkReference("external_reference", externalReference);
     Validation.checkFreeText("narrative", narrative);
-    Validation.checkFreeText("reason", reason);
   }
 
   public static ChargebackRequest of(Payment payment, long amount, String externalReference) {
@@ -42,12 +39,11 @@ public record ChargebackRequest(
         payment.computeId(),
         amount,
         externalReference,
-        null,
         null);
   }
 
-  public ChargebackRequest withText(@Nullable String newNarrative, @Nullable String newReason) {
+  public ChargebackRequest withNarrative(@Nullable String newNarrative) {
     return new ChargebackRequest(
-        payee, payer, serial, paymentId, amount, externalReference, newNarrative, newReason);
+        payee, payer, serial, paymentId, amount, externalReference, newNarrative);
   }
 }

@@ -17,25 +17,21 @@ public record TransferRequest(
     @JsonPropertyDescription("The idempotency key, unique within the debited wallet.")
         String externalReference,
     @JsonPropertyDescription("Up to 140 characters, which both wallets' statements show.")
-        @Nullable String narrative,
-    @JsonPropertyDescription("Up to 140 characters, which only the bank sees.")
-        @Nullable String reason) {
+        @Nullable String narrative) {
   public TransferRequest {
     Validation.checkWalletName("wallet", wallet, walletReference);
     Validation.checkWalletName("recipient", recipient, recipientReference);
     Validation.checkAmount("amount", amount);
     Validation.checkReference("external_reference", externalReference);
     Validation.checkFreeText("narrative", narrative);
-    Validation.checkFreeText("reason", reason);
   }
 
   public static TransferRequest of(
       WalletId wallet, WalletId recipient, long amount, String externalReference) {
-    return new TransferRequest(
-        wallet, null, recipient, null, amount, externalReference, null, null);
+    return new TransferRequest(wallet, null, recipient, null, amount, externalReference, null);
   }
 
-  public TransferRequest withText(@Nullable String newNarrative, @Nullable String newReason) {
+  public TransferRequest withNarrative(@Nullable String newNarrative) {
     return new TransferRequest(
         wallet,
         walletReference,
@@ -43,7 +39,6 @@ public record TransferRequest(
         recipientReference,
         amount,
         externalReference,
-        newNarrative,
-        newReason);
+        newNarrative);
   }
 }

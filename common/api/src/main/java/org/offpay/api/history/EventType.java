@@ -12,9 +12,14 @@ public enum EventType {
   REFUND(-1, 0),
   COMPENSATION(-1, 0),
   TRANSFER(-1, 0),
-  /** This type and the next two are account events. They move no money, and are on no statement. */
+  /**
+   * This type and the later ones are account events. They move no money, and are on no statement.
+   */
   REGISTRATION(0, 0),
   STATUS_CHANGE(0, 0),
+  KEY_CHANGE(0, 0),
+  DEVICE_ADDITION(0, 0),
+  DEVICE_REVOCATION(0, 0),
   /** A payment that was rejected because another payment has its serial. */
   DOUBLE_SPEND(0, 0);
 

@@ -22,13 +22,13 @@ public record LedgerEvent(
     @JsonPropertyDescription("The wallet credited by a payment, refund, compensation or transfer.")
         @Nullable WalletId recipient,
     @JsonPropertyDescription(
-            "The external reference, allowance id or payment id, according to the type. Empty for a status change after fraud.")
+            "The external reference, allowance id, payment id, key version or device name, according to the type. Empty for a status change after fraud.")
         String reference,
     @JsonPropertyDescription("For a payment, an overspend or a double spend.")
         @Nullable SignedPayment signedPayment,
     @JsonPropertyDescription("For an allowance.") @Nullable Allowance allowance,
     @JsonPropertyDescription("For a refund that has an id.") @Nullable RefundDetails refund,
-    @JsonPropertyDescription("For a transfer or a chargeback.")
+    @JsonPropertyDescription("For an event that the bank caused, from release 0.8.0 on.")
         @Nullable BankInstruction instruction,
     @JsonPropertyDescription("The status that a status change has set.")
         @Nullable AccountStatus status,

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.offpay.admin.GatewayClients;
 import org.offpay.api.ApiException;
 import org.offpay.api.Currency;
@@ -14,6 +15,8 @@ import org.offpay.api.ErrorCode;
 import org.offpay.api.Validation;
 import org.offpay.api.bank.WalletDetails;
 import org.offpay.api.history.Cursor;
+import org.offpay.api.history.EventPage;
+import org.offpay.api.history.LedgerEvent;
 import org.offpay.api.history.StatementPage;
 import org.offpay.api.history.StatementQuery;
 import org.offpay.api.policy.VersionedPolicy;
@@ -25,8 +28,13 @@ import org.offpay.client.ApiClient;
 import org.offpay.client.BankCalls;
 import org.offpay.protocol.WalletId;
 
-/** A command's connection to the bank API, with the policy as it was when the command started. */
-public record BankSession(GatewayClients gateways, ApiClient client, VersionedPolicy policy) {
+/**
+ * A command's connection to the bank API, with the policy as it was when the command started.
+ *
+ * @param reason sent with each of the command's writes
+ */
+public record BankSession(
+    GatewayClients gateways, ApiClient client, VersionedPolicy policy, @Nullable String reason) {
   public static final String WALLET_DESCRIPTION = "A wallet's id or external reference.";
   public static final String ID_PREFIX = "id:";
   private static final Pattern WALLET_ID = Pattern.compile("(" + ID_PREFIX + ")?(\\p{XDigit}{16})");
@@ -38,13 +46,17 @@ public record BankSession(GatewayClients gateways, ApiClient client, VersionedPo
     void handlePage(T page) throws IOException;
   }
 
+  public BankSession(GatewayClients gateways, ApiClient client, VersionedPolicy policy) {
+    this(gateways, client, policy, null);
+  }
+
   public <R> R execute(ApiCall<R> call) throws IOException {
-    return client.execute(call);
+    return client.execute(addReason(call));
   }
 
   /** Executes one of many concurrent batches, which are spread over the gateways. */
   public <R> R executeBatch(ApiCall<R> call) throws IOException {
-    return client.withRandomGateway().execute(call);
+    return client.withRandomGateway().execute(addReason(call));
   }
 
   /** Executes a call that makes the nodes read all their rows. */
@@ -102,6 +114,20 @@ public record BankSession(GatewayClients gateways, ApiClient client, VersionedPo
     return cursor;
   }
 
+  /** Returns the wallet's retained account events, oldest first. */
+  public List<LedgerEvent> readAccountEvents(WalletId wallet) throws IOException {
+    List<LedgerEvent> events = new ArrayList<>();
+    EventPage page = null;
+    do {
+      page =
+          execute(
+              BankCalls.listAccountEvents(
+                  wallet, page == null ? null : page.nextCursor(), Validation.MAX_BATCH_SIZE));
+      events.addAll(page.events());
+    } while (page.hasMore());
+    return events;
+  }
+
   /** Returns the wallet with the id or the external reference {@code text}. */
   public WalletDetails resolveWallet(String text) throws IOException {
     List<WalletDetails> matches = new ArrayList<>();
@@ -135,6 +161,10 @@ public record BankSession(GatewayClients gateways, ApiClient client, VersionedPo
               .formatted(text, ID_PREFIX + text, ID_PREFIX + lastMatch));
     }
     return matches.get(0);
+  }
+
+  private <R> ApiCall<R> addReason(ApiCall<R> call) {
+    return reason == null || call.method().equals("GET") ? call : call.withReason(reason);
   }
 
   private Optional<WalletDetails> findByReference(String reference) throws IOException {

@@ -5,15 +5,18 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import org.offpay.admin.GatewayClients;
 import org.offpay.admin.bank.BankSession;
 import org.offpay.admin.bank.PolicyReader;
+import org.offpay.api.Validation;
 import org.offpay.api.policy.VersionedPolicy;
 import org.offpay.cli.common.ClusterOption;
 import org.offpay.client.ApiClient;
 import org.offpay.client.BankCalls;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** A command that runs against the bank listener of a cluster. */
@@ -23,11 +26,18 @@ public abstract class BankApiCommand implements Callable<Integer> {
   @Spec private CommandSpec command;
   @Mixin private ClusterOption cluster;
 
+  @Option(
+      names = "--reason",
+      paramLabel = "TEXT",
+      description = "Recorded with your name for each change. Wallets see neither.")
+  private @Nullable String reason;
+
   @Override
   public final Integer call() throws IOException, InterruptedException {
+    Validation.checkFreeText("--reason", reason);
     GatewayClients gateways = GatewayClients.load(cluster.getConfigFile());
     try (ApiClient client = gateways.createBankClient().withRetryTimeout(RETRY_TIMEOUT)) {
-      runCommand(new BankSession(gateways, client, readPolicy(gateways, client)));
+      runCommand(new BankSession(gateways, client, readPolicy(gateways, client), reason));
     }
     return 0;
   }

@@ -10,6 +10,7 @@ import picocli.CommandLine.Command;
       WalletCommands.Register.class,
       WalletCommands.CreateCode.class,
       WalletCommands.Show.class,
+      AccountHistoryCommand.class,
       DeviceCommand.class,
       TransactionCommands.Deposit.class,
       TransactionCommands.Withdraw.class,

@@ -71,7 +71,7 @@ final class TransactionCommands {
                   bank.resolveWallet(recipientText).wallet(),
                   bank.requireConfirmedCurrency().parseAmount(amount),
                   options.reference.value)
-              .withText(options.narrative, options.reason);
+              .withNarrative(options.narrative);
       return DebitCall.executeDebit(
           bank.formatAmount(request.amount()),
           () -> bank.execute(BankCalls.transferFunds(request)));
@@ -109,7 +109,7 @@ final class TransactionCommands {
               : bank.requireConfirmedCurrency().parseAmount(amountText);
       ChargebackRequest request =
           ChargebackRequest.of(payment, amount, options.reference.value)
-              .withText(options.narrative, options.reason);
+              .withNarrative(options.narrative);
       try {
         return DebitCall.executeDebit(
             bank.formatAmount(amount), () -> bank.execute(BankCalls.chargeBack(request)));
@@ -143,9 +143,6 @@ final class TransactionCommands {
         paramLabel = "TEXT",
         description = "For both wallets' statements.")
     private @Nullable String narrative;
-
-    @Option(names = "--reason", paramLabel = "TEXT", description = "For the bank's own records.")
-    private @Nullable String reason;
   }
 
   @Command(

@@ -47,7 +47,8 @@ public final class TlsCommand {
               names = "--role",
               paramLabel = "ROLE",
               required = true,
-              description = "operator, or auditor (read only).")
+              description =
+                  "operator (everything), auditor (read only), support, funding, fraud or infrastructure.")
           Role role)
       throws IOException {
     printLine(

@@ -14,7 +14,24 @@ public enum Role {
   BANK_GATEWAY,
   OPERATOR,
   /** May read but not write. */
-  AUDITOR;
+  AUDITOR,
+  /** An auditor that may also register wallets, and manage their keys and devices. */
+  SUPPORT,
+  /** An auditor that may also deposit, withdraw, transfer and close days. */
+  FUNDING,
+  /** An auditor that may also change a wallet's status, charge back and compensate. */
+  FRAUD,
+  /** An auditor that may also change the topology and take backups, but no wallet. */
+  INFRASTRUCTURE;
+
+  /** Returns whether a person or a system of the bank has it, and not a server. */
+  public boolean isClient() {
+    return this != NODE && !isGateway();
+  }
+
+  public boolean mayAdministerCluster() {
+    return this == OPERATOR || this == INFRASTRUCTURE;
+  }
 
   public boolean isGateway() {
     return this == GATEWAY || this == PUBLIC_GATEWAY || this == BANK_GATEWAY;

@@ -21,6 +21,7 @@ import org.offpay.banking.PageRange;
 import org.offpay.banking.SignedRequest;
 import org.offpay.gateway.http.ServerRequest;
 import org.offpay.gateway.packets.RequestVerifier;
+import org.offpay.ledger.api.Attribution;
 import org.offpay.protocol.WalletId;
 import org.offpay.protocol.crypto.ParityHint;
 import org.offpay.protocol.crypto.SignatureWithHint;
@@ -81,6 +82,10 @@ record ApiRequest<Q>(
             () ->
                 new ApiException(
                     ErrorCode.INVALID_REQUEST, "parameter " + parameter.name() + " is required"));
+  }
+
+  Attribution getAttribution() {
+    return new Attribution(actor, findParameter(Parameter.REASON).orElse(""));
   }
 
   WalletId getWallet() {

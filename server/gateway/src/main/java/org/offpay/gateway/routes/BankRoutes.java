@@ -66,18 +66,22 @@ final class BankRoutes {
                     request.findParameter(Parameter.OTHER_PAYMENTS).orElse(true)));
     routes.addRoute(
         BankEndpoints.COMPENSATE,
-        request -> bank.compensations().compensatePayee(request.parseBody()));
+        request ->
+            bank.compensations().compensatePayee(request.parseBody(), request.getAttribution()));
   }
 
   private static void addWalletRoutes(
       RouteTable routes, WalletService wallets, Enrolments enrolments, BatchPacer pacer) {
     routes.addRoute(
-        BankEndpoints.REGISTER_WALLET, request -> wallets.registerWallet(request.parseBody()));
+        BankEndpoints.REGISTER_WALLET,
+        request -> wallets.registerWallet(request.parseBody(), request.getAttribution()));
     routes.addRoute(
         BankEndpoints.REGISTER_WALLETS,
         request ->
             ErrorMapping.executeBatch(
-                    pacer, request.parseBody().registrations(), wallets::registerWallet)
+                    pacer,
+                    request.parseBody().registrations(),
+                    item -> wallets.registerWallet(item, request.getAttribution()))
                 .thenApply(RegistrationResults::new));
     routes.addRoute(
         BankEndpoints.FIND_WALLET,
@@ -89,7 +93,8 @@ final class BankRoutes {
         request -> wallets.readWallet(request.getWallet(), request.getConsistency()));
     routes.addRoute(
         BankEndpoints.REPLACE_KEY,
-        request -> wallets.replaceKey(request.getWallet(), request.parseBody()));
+        request ->
+            wallets.replaceKey(request.getWallet(), request.parseBody(), request.getAttribution()));
     routes.addRoute(
         BankEndpoints.CREATE_ENROLMENT_CODE,
         request -> enrolments.createCode(request.getWallet(), request.parseBody()));
@@ -109,10 +114,13 @@ final class BankRoutes {
   private static void addDeviceRoutes(RouteTable routes, WalletDevices devices) {
     routes.addRoute(
         BankEndpoints.ADD_DEVICE,
-        request -> devices.addDevice(request.getWallet(), request.parseBody()));
+        request ->
+            devices.addDevice(request.getWallet(), request.parseBody(), request.getAttribution()));
     routes.addRoute(
         BankEndpoints.REVOKE_DEVICE,
-        request -> devices.revokeDevice(request.getWallet(), request.parseBody().name()));
+        request ->
+            devices.revokeDevice(
+                request.getWallet(), request.parseBody().name(), request.getAttribution()));
     routes.addRoute(
         BankEndpoints.LIST_DEVICES,
         request ->
@@ -123,12 +131,15 @@ final class BankRoutes {
   private static void addTransactionRoutes(
       RouteTable routes, Transactions transactions, BatchPacer pacer) {
     routes.addRoute(
-        BankEndpoints.DEPOSIT, request -> transactions.depositFunds(request.parseBody()));
+        BankEndpoints.DEPOSIT,
+        request -> transactions.depositFunds(request.parseBody(), request.getAttribution()));
     routes.addRoute(
         BankEndpoints.DEPOSIT_BATCH,
         request ->
             ErrorMapping.executeBatch(
-                    pacer, request.parseBody().deposits(), transactions::depositFunds)
+                    pacer,
+                    request.parseBody().deposits(),
+                    item -> transactions.depositFunds(item, request.getAttribution()))
                 .thenApply(DepositResults::new));
     routes.addRoute(
         BankEndpoints.LOOKUP_BATCH,
@@ -137,16 +148,21 @@ final class BankRoutes {
                     pacer, request.parseBody().lookups(), transactions::lookUpWallet)
                 .thenApply(LookupResults::new));
     routes.addRoute(
-        BankEndpoints.WITHDRAW, request -> transactions.withdrawFunds(request.parseBody()));
+        BankEndpoints.WITHDRAW,
+        request -> transactions.withdrawFunds(request.parseBody(), request.getAttribution()));
     routes.addRoute(
         BankEndpoints.WITHDRAW_BATCH,
         request ->
             ErrorMapping.executeBatch(
-                    pacer, request.parseBody().withdrawals(), transactions::withdrawFunds)
+                    pacer,
+                    request.parseBody().withdrawals(),
+                    item -> transactions.withdrawFunds(item, request.getAttribution()))
                 .thenApply(WithdrawalResults::new));
     routes.addRoute(
         BankEndpoints.CHANGE_STATUS,
-        request -> transactions.changeStatus(request.getWallet(), request.parseBody()));
+        request ->
+            transactions.changeStatus(
+                request.getWallet(), request.parseBody(), request.getAttribution()));
     routes.addRoute(
         BankEndpoints.FIND_TRANSACTION,
         request ->
@@ -158,18 +174,18 @@ final class BankRoutes {
       RouteTable routes, TransferService transfers, BatchPacer pacer) {
     routes.addRoute(
         BankEndpoints.TRANSFER,
-        request -> transfers.transferFunds(request.parseBody(), request.actor()));
+        request -> transfers.transferFunds(request.parseBody(), request.getAttribution()));
     routes.addRoute(
         BankEndpoints.TRANSFER_BATCH,
         request ->
             ErrorMapping.executeBatch(
                     pacer,
                     request.parseBody().transfers(),
-                    item -> transfers.transferFunds(item, request.actor()))
+                    item -> transfers.transferFunds(item, request.getAttribution()))
                 .thenApply(TransferResults::new));
     routes.addRoute(
         BankEndpoints.CHARGE_BACK,
-        request -> transfers.chargeBack(request.parseBody(), request.actor()));
+        request -> transfers.chargeBack(request.parseBody(), request.getAttribution()));
   }
 
   private static void addHistoryRoutes(RouteTable routes, BankOperations bank) {
@@ -217,6 +233,9 @@ final class BankRoutes {
                 request.findParameter(Parameter.CURSOR).orElse(null),
                 request.findParameter(Parameter.UNTIL).orElse(null),
                 request.findParameter(Parameter.FEE_WALLET).orElse(null)));
+    routes.addRoute(
+        BankEndpoints.LIST_ACCOUNT_EVENTS,
+        request -> feed.listAccountEvents(request.getWallet(), request.getPageRange()));
     routes.addRoute(BankEndpoints.GET_FEED_SETTINGS, request -> feed.readSettings());
     routes.addRoute(
         BankEndpoints.SET_FEED_SETTINGS, request -> feed.updateSettings(request.parseBody()));
@@ -244,11 +263,14 @@ final class BankRoutes {
             openWrites.listWrites(
                 request.findParameter(Parameter.FROM_ID).orElse(OpenWriteService.FIRST_ID)));
     routes.addRoute(
-        BankEndpoints.DECIDE_OPEN_WRITE, request -> openWrites.decideWrite(request.parseBody()));
+        BankEndpoints.DECIDE_OPEN_WRITE,
+        request -> openWrites.decideWrite(request.parseBody(), request.getAttribution()));
     routes.addRoute(
         BankEndpoints.LIST_CLAIMS,
         request -> claims.listClaims(request.getFromWallet(), request.getFromSerial()));
-    routes.addRoute(BankEndpoints.PAY_CLAIM, request -> claims.payClaim(request.parseBody()));
+    routes.addRoute(
+        BankEndpoints.PAY_CLAIM,
+        request -> claims.payClaim(request.parseBody(), request.getAttribution()));
   }
 
   private static void addConsumerRoutes(RouteTable routes, ConsumerRegistry consumers) {

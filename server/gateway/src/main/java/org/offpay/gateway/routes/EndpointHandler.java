@@ -11,6 +11,7 @@ import java.util.function.Function;
 import javax.net.ssl.SSLException;
 import org.offpay.api.Access;
 import org.offpay.api.ApiException;
+import org.offpay.api.BankEndpoints;
 import org.offpay.api.Endpoint;
 import org.offpay.api.ErrorCode;
 import org.offpay.api.Parameter;
@@ -22,9 +23,25 @@ import org.offpay.gateway.budget.WorkClass;
 import org.offpay.gateway.http.RequestHandler;
 import org.offpay.gateway.http.ServerRequest;
 import org.offpay.gateway.http.ServerResponse;
+import org.offpay.ledger.api.Attribution;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Authorizes and answers the requests of one endpoint. */
 final class EndpointHandler<Q> implements RequestHandler {
+  private static final Logger logger = LoggerFactory.getLogger(EndpointHandler.class);
+
+  /** The bank's writes that can have no event to hold their actor and reason. */
+  private static final Set<Endpoint<?, ?>> LOGGED_WRITES =
+      Set.of(
+          BankEndpoints.CREATE_ENROLMENT_CODE,
+          BankEndpoints.CREATE_ENROLMENT_CODES,
+          BankEndpoints.UPDATE_POLICY,
+          BankEndpoints.SET_FEED_SETTINGS,
+          BankEndpoints.REMOVE_CONSUMER,
+          BankEndpoints.DECIDE_OPEN_WRITE,
+          BankEndpoints.CLOSE_DAY);
+
   private final Endpoint<Q, ?> endpoint;
   private final BiFunction<ApiRequest<Q>, Executor, CompletableFuture<ServerResponse>> operation;
   private final TlsCredentials tls;
@@ -47,6 +64,18 @@ final class EndpointHandler<Q> implements RequestHandler {
     isPaged = endpoint.parameters().contains(Parameter.LIMIT);
   }
 
+  /** Returns whether a client certificate with {@code role} gives {@code access}. */
+  static boolean isPermitted(Role role, Access access) {
+    return switch (access) {
+      case PUBLIC, WALLET -> false;
+      case AUDITOR -> role.isClient();
+      case SUPPORT -> role == Role.OPERATOR || role == Role.SUPPORT;
+      case FUNDING -> role == Role.OPERATOR || role == Role.FUNDING;
+      case FRAUD -> role == Role.OPERATOR || role == Role.FRAUD;
+      case OPERATOR -> role == Role.OPERATOR;
+    };
+  }
+
   @Override
   public WorkClass getWorkClass() {
     return endpoint.access().isBankListener() ? WorkClass.BANK : WorkClass.READ;
@@ -64,10 +93,7 @@ final class EndpointHandler<Q> implements RequestHandler {
     } catch (SSLException e) {
       throw new ApiException(ErrorCode.UNAUTHENTICATED, "client certificate: " + e.getMessage());
     }
-    boolean isPermitted =
-        caller.role() == Role.OPERATOR
-            || (caller.role() == Role.AUDITOR && endpoint.access() == Access.AUDITOR);
-    if (!isPermitted) {
+    if (!isPermitted(caller.role(), endpoint.access())) {
       throw new ApiException(ErrorCode.FORBIDDEN, caller + " may not call " + endpoint);
     }
   }
@@ -76,6 +102,17 @@ final class EndpointHandler<Q> implements RequestHandler {
   public void handleRequest(ServerRequest serverRequest) {
     Caller caller = identifyCaller(serverRequest);
     ApiRequest<Q> request = ApiRequest.read(endpoint, caller.name(), serverRequest);
+    if (endpoint.access().isBankWrite()) {
+      Attribution attribution = request.getAttribution();
+      if (LOGGED_WRITES.contains(endpoint)) {
+        logger.info(
+            "{} requests {} {} with reason '{}'",
+            attribution.actor(),
+            request.call().method(),
+            request.call().target().split("\\?", 2)[0],
+            attribution.reason());
+      }
+    }
     if (isPaged) {
       serverRequest.reserveBytes(ByteBudget.estimatePageBytes(request.getLimit()));
     }

@@ -122,11 +122,10 @@ final class OpenApiDocument {
     if (access == Access.WALLET) {
       alternatives.addObject().putArray(WALLET_SCHEME);
     }
-    if (access.isBankListener()) {
-      alternatives.addObject().putArray(CERTIFICATE_SCHEME).add(Role.OPERATOR.toString());
-    }
-    if (access == Access.AUDITOR) {
-      alternatives.addObject().putArray(CERTIFICATE_SCHEME).add(Role.AUDITOR.toString());
+    for (Role role : Role.values()) {
+      if (EndpointHandler.isPermitted(role, access)) {
+        alternatives.addObject().putArray(CERTIFICATE_SCHEME).add(role.toString());
+      }
     }
   }
 

@@ -9,6 +9,7 @@ import org.offpay.ledger.api.command.AddOpenWrite;
 import org.offpay.ledger.api.command.AdvanceClock;
 import org.offpay.ledger.api.command.AdvanceExpiry;
 import org.offpay.ledger.api.command.ApplyTransfer;
+import org.offpay.ledger.api.command.Attributed;
 import org.offpay.ledger.api.command.ChargeBack;
 import org.offpay.ledger.api.command.CloseCompensation;
 import org.offpay.ledger.api.command.CloseOpenWrite;
@@ -67,6 +68,7 @@ import org.offpay.ledger.api.query.FindDevice;
 import org.offpay.ledger.api.query.FindExternalTransaction;
 import org.offpay.ledger.api.query.FindRegistration;
 import org.offpay.ledger.api.query.GetDocument;
+import org.offpay.ledger.api.query.ListAccountEvents;
 import org.offpay.ledger.api.query.ListAllowances;
 import org.offpay.ledger.api.query.ListClaims;
 import org.offpay.ledger.api.query.ListDeclines;
@@ -216,7 +218,9 @@ public final class ShardCodec {
           SetAccountEvents.class,
           CheckAccountEvents.class,
           CheckHasDeposits.class,
-          ReadWalletReferences.class);
+          ReadWalletReferences.class,
+          getAttributedType(),
+          ListAccountEvents.class);
 
   private static final ClassValue<Class<?>> RESULT_TYPES =
       new ClassValue<>() {
@@ -272,7 +276,16 @@ public final class ShardCodec {
       Reply.Refusal refusal = Cbor.decode(bytes, 1, Reply.Refusal.class);
       throw new RefusalException(refusal.code(), refusal.message());
     }
-    return (R) Cbor.decode(bytes, 1, RESULT_TYPES.get(request.getClass()));
+    Class<?> type =
+        request instanceof Attributed<?> attributed
+            ? getRequestType(attributed.encodedCommand())
+            : request.getClass();
+    return (R) Cbor.decode(bytes, 1, RESULT_TYPES.get(type));
+  }
+
+  @SuppressWarnings("unchecked") // A class literal has no type arguments.
+  private static Class<Attributed<?>> getAttributedType() {
+    return (Class<Attributed<?>>) (Class<?>) Attributed.class;
   }
 
   private static byte[] encodeTagged(int tag, Object value) {

@@ -29,7 +29,9 @@ import org.offpay.ledger.api.command.RecordRefusal;
 import org.offpay.ledger.api.command.Refund;
 import org.offpay.ledger.api.command.RefundById;
 import org.offpay.ledger.api.command.SealOutbox;
+import org.offpay.ledger.api.command.SetAccountEvents;
 import org.offpay.ledger.api.command.SetExpiryMargin;
+import org.offpay.ledger.api.command.SetFeedCursor;
 import org.offpay.ledger.api.command.SetFeedStart;
 import org.offpay.ledger.api.command.SetShardCount;
 import org.offpay.ledger.api.command.SetSilentGateways;
@@ -142,8 +144,18 @@ final class RequestPermissions {
           !(request instanceof PutDocument put) || put.name().equals(caller.name() + "-protocol");
       case GATEWAY, BANK_GATEWAY -> !isTransferStep && !changesCluster(request);
       case OPERATOR -> !isTransferStep;
-      case AUDITOR -> request instanceof Query || request instanceof CutSnapshot;
+      case AUDITOR, SUPPORT, FUNDING, FRAUD -> isRead(request);
+      // An added shard also gets the feed's consumers and setting.
+      case INFRASTRUCTURE ->
+          isRead(request)
+              || changesCluster(request)
+              || request instanceof SetFeedCursor
+              || request instanceof SetAccountEvents;
     };
+  }
+
+  private static boolean isRead(ShardRequest<?> request) {
+    return request instanceof Query || request instanceof CutSnapshot;
   }
 
   private static boolean changesCluster(ShardRequest<?> request) {

@@ -28,11 +28,13 @@ import org.junit.jupiter.api.io.TempDir;
 import org.offpay.cluster.config.Topology;
 import org.offpay.cluster.tls.Identity;
 import org.offpay.cluster.tls.Role;
+import org.offpay.ledger.api.Attribution;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
 import org.offpay.ledger.api.ShardRequest;
 import org.offpay.ledger.api.TransferBatch;
 import org.offpay.ledger.api.command.ApplyTransfer;
+import org.offpay.ledger.api.command.Attributed;
 import org.offpay.ledger.api.command.Deposit;
 import org.offpay.ledger.api.command.PutDocument;
 import org.offpay.ledger.api.command.SetShardCount;
@@ -302,7 +304,11 @@ class ShardClientTest {
             Role.OPERATOR,
             List.of(transfer),
             Role.AUDITOR,
-            List.of(deposit, transfer, topology));
+            List.of(deposit, transfer, topology),
+            Role.FUNDING,
+            List.of(deposit, Attributed.wrap(deposit, new Attribution("another", "")), topology),
+            Role.INFRASTRUCTURE,
+            List.of(deposit, transfer, new PutDocument("policy", 0, new byte[1])));
     forbidden.forEach(
         (role, requests) -> {
           ShardClient caller =

@@ -68,7 +68,7 @@ class BusinessDayTest {
     cluster.callBank(BankCalls.chargeBack(ChargebackRequest.of(second, 200, "dispute")));
     cluster.callBank(
         BankCalls.transferFunds(
-            TransferRequest.of(merchant.id(), fees.id(), 30, "fee").withText("Gebühr <2%>", null)));
+            TransferRequest.of(merchant.id(), fees.id(), 30, "fee").withNarrative("Gebühr <2%>")));
     ZonedDateTime firstCutOff = waitUntilNextCutOff(WEST);
     cluster.settlePayment(payer, 3, merchant, 40);
     cluster.refundPayment(merchant, SharedCluster.createRefund(first, 300));

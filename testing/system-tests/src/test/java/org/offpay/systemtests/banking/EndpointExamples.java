@@ -139,7 +139,8 @@ record EndpointExamples(
               List.of(transaction, TransactionRequest.of(wallet, 9_999, "excess")));
       case "transfer" ->
           BankCalls.transferFunds(
-              TransferRequest.of(wallet, payment.payer(), 5, "example").withText("Fee", "May"));
+                  TransferRequest.of(wallet, payment.payer(), 5, "example").withNarrative("Fee"))
+              .withReason("May");
       case "transferBatch" ->
           BankCalls.transferBatch(
               List.of(
@@ -165,6 +166,7 @@ record EndpointExamples(
       case "closeDay" ->
           BankCalls.closeDay(new DayClosing("2020-01-31", "Asia/Kolkata", "22:00", null));
       case "listDays" -> BankCalls.listDays();
+      case "listAccountEvents" -> BankCalls.listAccountEvents(wallet, null, 10);
       case "getFeedSettings" -> BankCalls.getFeedSettings();
       case "setFeedSettings" ->
           BankCalls.setFeedSettings(

@@ -12,6 +12,7 @@ import com.networknt.schema.SchemaRegistry;
 import com.networknt.schema.SpecificationVersion;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -58,7 +59,7 @@ class EveryEndpointTest {
       SharedCluster.createWithRoles(Restores::writeRestoredBank, 3, List.of(0, 1));
 
   private static final ObjectMapper JSON = new ObjectMapper();
-  private static ApiClient auditorApi;
+  private static final Map<Role, ApiClient> clientsByRole = new EnumMap<>(Role.class);
   private static JsonNode openApi;
 
   private EndpointExamples examples;
@@ -70,8 +71,12 @@ class EveryEndpointTest {
 
   @BeforeAll
   static void prepareCluster() throws IOException {
-    auditorApi =
-        connectAs(createCertificateOperations().issueClientCertificate("auditor", Role.AUDITOR));
+    for (Role role :
+        List.of(Role.AUDITOR, Role.SUPPORT, Role.FUNDING, Role.FRAUD, Role.INFRASTRUCTURE)) {
+      clientsByRole.put(
+          role,
+          connectAs(createCertificateOperations().issueClientCertificate(role.toString(), role)));
+    }
     Guarantee guarantee = new Guarantee(cluster.createFundedWallet(0, 1_000).id(), 1_000, 1_000);
     cluster.changePolicy(policy -> policy.withGuarantee(guarantee));
     openApi =
@@ -212,9 +217,12 @@ class EveryEndpointTest {
         assertRefused(ErrorCode.FORBIDDEN, () -> client.execute(call));
       }
     }
-    if (access == Access.OPERATOR) {
-      assertRefused(ErrorCode.FORBIDDEN, () -> auditorApi.execute(call));
-    }
+    clientsByRole.forEach(
+        (role, client) -> {
+          if (access != Access.AUDITOR && !access.name().equals(role.name())) {
+            assertRefused(ErrorCode.FORBIDDEN, () -> client.execute(call));
+          }
+        });
   }
 
   private static void assertDocumented(Endpoint<?, ?> endpoint, byte[] request, String response)
@@ -250,7 +258,8 @@ class EveryEndpointTest {
     ApiClient client =
         switch (endpoint.access()) {
           case PUBLIC, WALLET -> gateway.createPublicClient();
-          case AUDITOR -> auditorApi;
+          case AUDITOR, SUPPORT, FUNDING, FRAUD ->
+              clientsByRole.get(Role.valueOf(endpoint.access().name()));
           case OPERATOR -> gateway.createBankClient();
         };
     return client.withRetryTimeout(TestCluster.TIMEOUT);

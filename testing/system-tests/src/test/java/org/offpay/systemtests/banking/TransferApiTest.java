@@ -41,20 +41,16 @@ class TransferApiTest {
     List<TransferRequest> forms =
         List.of(
             TransferRequest.of(merchant.id(), fees.id(), 120, "fee-5")
-                .withText("=Gebühr, Mai", "tariff 3"),
+                .withNarrative("=Gebühr, Mai"),
             new TransferRequest(
-                null,
-                merchant.name(),
-                null,
-                fees.name(),
-                120,
-                "fee-5",
-                "=Gebühr, Mai",
-                "tariff 3"));
+                null, merchant.name(), null, fees.name(), 120, "fee-5", "=Gebühr, Mai"));
 
     List<Transaction> answers =
         Threads.callConcurrently(
-            8, index -> cluster.callBank(BankCalls.transferFunds(forms.get(index % 2))));
+            8,
+            index ->
+                cluster.callBank(
+                    BankCalls.transferFunds(forms.get(index % 2)).withReason("tariff 3")));
 
     assertThat(answers).filteredOn(answer -> !answer.repeated()).hasSizeLessThanOrEqualTo(1);
     assertThat(List.of(cluster.readBalance(merchant), cluster.readBalance(fees)))
@@ -105,8 +101,7 @@ class TransferApiTest {
     SampleWallet merchant = cluster.createFundedWallet(0, 100);
     ApiCall<?> early =
         BankCalls.transferFunds(
-            new TransferRequest(
-                merchant.id(), null, null, "late-recipient", 5, "early", null, null));
+            new TransferRequest(merchant.id(), null, null, "late-recipient", 5, "early", null));
     assertRefused(ErrorCode.NOT_FOUND, () -> cluster.callBank(early));
     SampleWallet recipient = cluster.createNamedWallet("late-recipient");
     ApiCall<?> uncovered =
@@ -188,7 +183,6 @@ class TransferApiTest {
                 settled.computeId(),
                 7,
                 "other payee",
-                null,
                 null))) {
       assertRefused(
           ErrorCode.PAYMENT_NOT_ELIGIBLE, () -> cluster.callBank(BankCalls.chargeBack(request)));

@@ -258,12 +258,12 @@ class ConsoleTest {
   private void checkChargebackAndTransfer(Payment payment) throws IOException {
     ApiClient bank = test.getBank().getBankApi();
     bank.execute(
-        BankCalls.chargeBack(
-            ChargebackRequest.of(payment, 1_00, "dispute-1").withText(null, "<b>not delivered")));
+        BankCalls.chargeBack(ChargebackRequest.of(payment, 1_00, "dispute-1"))
+            .withReason("<b>not delivered"));
     bank.execute(
         BankCalls.transferFunds(
             TransferRequest.of(payment.payer(), payment.payee().wallet(), 1_00, "goodwill")
-                .withText("Sorry", null)));
+                .withNarrative("Sorry")));
 
     console.submitLookup(PAYEE_NAME, formatShortId(payment));
     assertThat(console.getCard("Refunds and compensations"))
@@ -273,6 +273,8 @@ class ConsoleTest {
     assertThat(console.getCard("Statement"))
         .containsText(
             Pattern.compile("Transfer received.*goodwill.*Sorry.*Chargeback sent", Pattern.DOTALL));
+    assertThat(console.getCard("History"))
+        .containsText(Pattern.compile("Registration.*operator", Pattern.DOTALL));
   }
 
   private void checkBusinessDay() throws IOException {

@@ -272,7 +272,7 @@ final class RandomHistory {
     return random.nextBoolean()
         ? TransferRequest.of(sender.id(), recipient.id(), amount, createName())
         : new TransferRequest(
-            null, sender.name(), null, recipient.name(), amount, createName(), null, null);
+            null, sender.name(), null, recipient.name(), amount, createName(), null);
   }
 
   private boolean tryDecline(Customer payer, Customer seller) throws IOException {

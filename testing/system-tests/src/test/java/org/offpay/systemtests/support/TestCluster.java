@@ -27,6 +27,7 @@ import org.offpay.api.snapshot.Snapshot;
 import org.offpay.api.wallet.AllowanceRequest;
 import org.offpay.client.BankCalls;
 import org.offpay.cluster.config.Topology.Shard;
+import org.offpay.cluster.tls.Role;
 import org.offpay.localcluster.LocalCluster;
 import org.offpay.localcluster.LocalClusterOptions;
 import org.offpay.localcluster.sample.SampleBank;
@@ -138,7 +139,12 @@ public final class TestCluster implements BeforeEachCallback, AfterEachCallback 
 
   /** Issues an auditor's credentials, and writes all that her commands need to {@code home}. */
   public void createAuditorDirectory(String name, Path home) throws IOException {
-    runCommand("tls", "issue", name, "--role=auditor");
+    createClientDirectory(name, Role.AUDITOR, home);
+  }
+
+  /** As {@link #createAuditorDirectory}, for any role of a person. */
+  public void createClientDirectory(String name, Role role, Path home) throws IOException {
+    runCommand("tls", "issue", name, "--role=" + role);
     Path source = cluster.getDirectory().getPath();
     FileUtils.moveDirectory(source.resolve(name).toFile(), home.resolve("operator").toFile());
     for (String file : List.of("cluster.json", "monitoring-tokens/metrics")) {

@@ -45,6 +45,7 @@ public sealed interface Command<R> extends ShardRequest<R>
         ResumeFeedConsumer,
         SetFeedStart,
         SetAccountEvents,
+        Attributed,
         CloseCompensation,
         SealOutbox,
         EpochCommand {}

@@ -44,7 +44,9 @@ public final class FeedCodec {
           FeedEvent.Transferred.class,
           FeedEvent.Registered.class,
           FeedEvent.StatusChanged.class,
-          FeedEvent.DoubleSpent.class);
+          FeedEvent.DoubleSpent.class,
+          FeedEvent.KeyChanged.class,
+          FeedEvent.DeviceChanged.class);
 
   private FeedCodec() {}
 
@@ -120,7 +122,9 @@ public final class FeedCodec {
   /** Returns whether the type of {@code record} can have an {@link EventNote}. */
   public static boolean mayHaveNote(byte[] record) {
     Class<?> type = EVENT_TYPES.get(record[0]);
-    return type == FeedEvent.Refunded.class || type == FeedEvent.Transferred.class;
+    return type != FeedEvent.PaymentDecided.class
+        && type != FeedEvent.AllowanceIssued.class
+        && type != FeedEvent.EscrowReleased.class;
   }
 
   /** Appends an encoded {@link EventNote}. Earlier releases ignore the bytes after a record. */

@@ -111,6 +111,13 @@ public sealed interface FeedEvent {
   record StatusChanged(long timeMillis, WalletId wallet, StatusCause cause)
       implements AccountEvent {}
 
+  /** The bank or an enrolment replaced, removed or set the primary key. */
+  record KeyChanged(long timeMillis, WalletId wallet, int keyVersion) implements AccountEvent {}
+
+  /** The bank added or revoked a device. */
+  record DeviceChanged(long timeMillis, WalletId wallet, String name, boolean isRevoked)
+      implements AccountEvent {}
+
   /** The first copy of a payment that was rejected because another payment has its serial. */
   record DoubleSpent(long timeMillis, byte[] signedPayment) implements AccountEvent {
     @Override

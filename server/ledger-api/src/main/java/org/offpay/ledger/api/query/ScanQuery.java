@@ -11,6 +11,7 @@ public sealed interface ScanQuery<R> extends Query<R>
         ReadStatement,
         ScanStatement,
         ReadNames,
+        ListAccountEvents,
         ReadWalletReferences,
         ListPayments,
         ListDeniedAllowances,
