@@ -1,15 +1,15 @@
 package org.offpay.audit;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import org.offpay.api.Validation;
 import org.offpay.api.history.Cursor;
@@ -39,7 +39,10 @@ final class FeedReplay {
   private final PaymentLog payments;
   private final WalletDifferences balances;
   private final WalletDifferences escrows = new WalletDifferences();
-  private final Set<Map.Entry<WalletId, String>> transferReferences = new HashSet<>();
+
+  /** Salted hashes, because a bank may charge each merchant a fee every day. */
+  private final LongSet transferReferences = new LongOpenHashSet();
+
   private final LongAdder signatureCount = new LongAdder();
   private Cursor openingCursor;
   private long eventCount;
@@ -193,7 +196,7 @@ final class FeedReplay {
   private void checkTransfer(LedgerEvent event) {
     String reference = requireNonNullElse(event.findChargebackReference(), event.reference());
     violations.checkEvent(
-        transferReferences.add(Map.entry(event.wallet(), reference)),
+        transferReferences.add(PaymentLog.hashBytes((event.wallet() + reference).getBytes(UTF_8))),
         event,
         "reuses an external reference");
     violations.checkEvent(

@@ -51,7 +51,10 @@ final class PaymentLog implements Closeable {
 
   /** Returns the first 64 bits of a salted hash of the whole id. */
   static long hashId(String paymentId) {
-    byte[] id = HexFormat.of().parseHex(paymentId);
+    return hashBytes(HexFormat.of().parseHex(paymentId));
+  }
+
+  static long hashBytes(byte[] id) {
     byte[] salted = ByteBuffer.allocate(ID_SALT.length + id.length).put(ID_SALT).put(id).array();
     return ByteBuffer.wrap(Sha256.computeDigest(salted)).getLong();
   }
