@@ -18,6 +18,7 @@ import java.util.stream.Stream;
  * no such series.
  */
 final class MachineMetrics implements MeterBinder {
+
   private static final Pattern SEPARATOR = Pattern.compile("[\\s:]+");
   private static final double TICKS_PER_SECOND = 100;
 
@@ -63,13 +64,16 @@ final class MachineMetrics implements MeterBinder {
         "offpay.machine.sent.bytes",
         Tags.empty(),
         () ->
-            readRows("/proc/net/dev").skip(2).mapToDouble(row -> Double.parseDouble(row[9])).sum());
+            readRows("/proc/net/dev", "")
+                .skip(2)
+                .mapToDouble(row -> Double.parseDouble(row[9]))
+                .sum());
     register(
         registry,
         "offpay.machine.disk.busy.seconds",
         Tags.empty(),
         () ->
-            readRows("/proc/diskstats")
+            readRows("/proc/diskstats", "")
                 .mapToDouble(row -> Double.parseDouble(row[12]) / 1000)
                 .max()
                 .orElseThrow());
@@ -101,26 +105,22 @@ final class MachineMetrics implements MeterBinder {
 
   /** Sums over the CPUs that this process may run on. */
   private static double readCpuSeconds(List<Integer> columns) throws IOException {
-    String[] status =
-        readRows("/proc/self/status")
-            .filter(row -> row[0].equals("Cpus_allowed"))
-            .findFirst()
-            .orElseThrow();
+    String[] status = readRows("/proc/self/status", "Cpus_allowed:").findFirst().orElseThrow();
     BigInteger mask = new BigInteger(status[1].replace(",", ""), 16);
-    return readRows("/proc/stat")
-            .filter(
-                row ->
-                    row[0].matches("cpu\\d+")
-                        && mask.testBit(Integer.parseInt(row[0].substring("cpu".length()))))
+    // The first line has the totals.
+    return readRows("/proc/stat", "cpu")
+            .skip(1)
+            .filter(row -> mask.testBit(Integer.parseInt(row[0].substring("cpu".length()))))
             .flatMap(row -> columns.stream().map(column -> row[column]))
-            .mapToDouble(Double::parseDouble)
+            .mapToLong(Long::parseLong)
             .sum()
         / TICKS_PER_SECOND;
   }
 
-  private static Stream<String[]> readRows(String file) throws IOException {
+  /** Splits the lines that start with {@code prefix}. */
+  private static Stream<String[]> readRows(String file, String prefix) throws IOException {
     return Files.readAllLines(Path.of(file)).stream()
-        .filter(line -> !line.startsWith("intr "))
+        .filter(line -> line.startsWith(prefix))
         .map(line -> SEPARATOR.split(line.strip()));
   }
 }
