@@ -5,6 +5,7 @@ export interface BankInfo {
   currency: { code: string; minor_unit_digits: number };
   allowance_limits: { max_ceiling: number; max_payment_amount: number; max_escrow?: number };
   sealing_tickets?: boolean;
+  expiry_margin_millis?: number;
   version?: number;
 }
 

@@ -17,6 +17,8 @@ export interface Settings {
     maxPaymentAmount: number;
     maxEscrow?: number;
     hasSealingTickets?: boolean;
+    /** Absent if the bank has the default. */
+    expiryMarginMillis?: number;
     /** The `bank_version` of these keys and terms. */
     version?: number;
   };

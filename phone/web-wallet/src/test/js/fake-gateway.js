@@ -45,6 +45,7 @@ export class FakeGateway {
   /** @type {number | undefined} */
   maxEscrow;
   issuesTickets = true;
+  expiryMarginMillis = 0;
   opensTickets = true;
   /** @type {"section" | "statement" | undefined} what fails for lack of a shard */
   unavailablePart;
@@ -246,6 +247,7 @@ export class FakeGateway {
         max_escrow: this.maxEscrow,
       },
       sealing_tickets: this.issuesTickets,
+      expiry_margin_millis: this.expiryMarginMillis || undefined,
     };
     const digest = await computeDigest(encodeUtf8(JSON.stringify(terms)));
     return { ...terms, version: parseInt(digest.slice(0, 12), 16) };

@@ -47,6 +47,8 @@ export class FakeLedger {
   /** @type {Map<string, Payment>} by payment id */
   openClaims = new Map();
 
+  isExpiryStopped = false;
+
   /** @param {number} nowMillis */
   constructor(nowMillis) {
     this.nowMillis = nowMillis;
@@ -75,6 +77,7 @@ export class FakeLedger {
   /** @param {number} durationMillis */
   advanceTime(durationMillis) {
     this.nowMillis += durationMillis;
+    if (this.isExpiryStopped) return;
     for (const account of this.accounts.values()) {
       for (const escrow of account.escrows) {
         if (escrow.isReleased || this.nowMillis <= escrow.terms.uploadDeadlineMillis) continue;

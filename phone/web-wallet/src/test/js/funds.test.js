@@ -7,6 +7,7 @@ import {
   isReadyToSpend,
   listUnspentAllowances,
 } from "#web-wallet/screens/funds.js";
+import { formatTime } from "#web-wallet/ui/text.js";
 import { synchronizeWallet } from "#web-wallet/wallet/online.js";
 import { HOUR_MILLIS } from "./fake-ledger.js";
 import { requireValue } from "./fixtures.js";
@@ -52,3 +53,32 @@ test("isReadyToSpend_onlyTheSerialForUnloadingLeft_isFalse", async () => {
   assert.ok(!isReadyToSpend(context, used));
   assert.match(describeUnspentMoney(context, used), /allows no more payments/);
 });
+
+test("describeUnspentMoney_bankRaisesItsMargin_namesTheNewReturnTime", async () => {
+  const { simulation, payer } = await startMarket();
+  const { allowance } = requireValue((await listUnspentAllowances(payer))[0]);
+  const describeReturn = (/** @type {number} */ marginHours) =>
+    `on ${formatTime(allowance.uploadDeadlineMillis + marginHours * HOUR_MILLIS)}.`;
+  assert.ok((await describeFunds(payer)).endsWith(describeReturn(24)));
+
+  simulation.gateway.expiryMarginMillis = 72 * HOUR_MILLIS;
+  await synchronizeWallet(payer);
+
+  assert.ok((await describeFunds(payer)).endsWith(describeReturn(72)));
+});
+
+for (const role of /** @type {const} */ (["payer", "payee"])) {
+  test(`synchronizeWallet_${role}TenDaysAfterTheDeadlineWithExpiryStopped_settles`, async () => {
+    const market = await startMarket();
+    const { ledger } = market.simulation;
+    await runSale(market.payer, market.payee, 100);
+    ledger.isExpiryStopped = true;
+    ledger.advanceTime(18 * 24 * HOUR_MILLIS);
+
+    await synchronizeWallet(market[role]);
+
+    const [record] = await market[role].database.getAll("payments");
+    assert.equal(record?.state, "settled");
+    assert.equal(ledger.decisions.size, 1);
+  });
+}

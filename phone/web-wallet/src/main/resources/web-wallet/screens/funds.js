@@ -9,6 +9,8 @@ import { formatAmount } from "../wallet/money.js";
 /** @import { AllowanceRecord } from "../../../types/schema.js" */
 /** @import { Context, Store } from "../wallet/store.js" */
 
+const DEFAULT_EXPIRY_MARGIN_MILLIS = 24 * 60 * 60 * 1000;
+
 /** @param {Context} context */
 export function formatBalance({ account: { balance }, bank }) {
   if (!balance) return "not known yet";
@@ -53,6 +55,15 @@ export function isReadyToSpend({ account, bank, nowMillis }, record) {
 }
 
 /**
+ * Returns when the escrow of an allowance returns, unless the bank delays its expiry.
+ * @param {Context["bank"]} bank
+ * @param {number} uploadDeadlineMillis
+ */
+export function computeReturnMillis(bank, uploadDeadlineMillis) {
+  return uploadDeadlineMillis + (bank.expiryMarginMillis ?? DEFAULT_EXPIRY_MARGIN_MILLIS);
+}
+
+/**
  * Says when an allowance's unspent money returns, and why it cannot be spent if that is so.
  * @param {Context} context
  * @param {AllowanceRecord} record
@@ -70,10 +81,11 @@ export function describeUnspentMoney(context, record) {
   // A restore suspends the release of escrow for a period that the phone does not know.
   const delayText =
     listEpochs(bank.keys).length > 0 ? " After a failure the bank may hold it longer." : "";
+  const returnMillis = computeReturnMillis(bank, uploadDeadlineMillis);
   const returnText =
-    nowMillis > uploadDeadlineMillis
+    nowMillis > returnMillis
       ? "is due back in your bank balance, which the bank has yet to confirm."
-      : `returns to your bank balance on ${formatTime(uploadDeadlineMillis)}.`;
+      : `returns to your bank balance on ${formatTime(returnMillis)}.`;
   return `${subject} ${returnText}${delayText}`;
 }
 

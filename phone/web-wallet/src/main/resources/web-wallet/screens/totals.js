@@ -13,6 +13,7 @@ import {
   listPostingsSince,
   sumPostedRefunds,
 } from "../wallet/takings.js";
+import { computeReturnMillis } from "./funds.js";
 
 /** @import { PaymentRecord } from "../../../types/schema.js" */
 /** @import { App } from "../ui/app.js" */
@@ -66,7 +67,7 @@ function renderCard(app, context, isSeller, groups) {
   if (Object.values(groups).every((records) => records.length === 0)) return nothing;
   const { currency } = context.bank;
   const title = isSeller ? "Sales" : "Purchases";
-  const hints = isSeller ? listSellerHints(context, groups) : listCustomerHints(groups);
+  const hints = isSeller ? listSellerHints(context, groups) : listCustomerHints(context, groups);
   hints.push([
     sumPayments(groups.claimable),
     "was lost in a failure at the bank, which may still pay it as a claim.",
@@ -121,9 +122,9 @@ function listSellerHints(context, { today, pending, refundDue }) {
   ];
 }
 
-/** @type {(groups: PaymentGroups) => [amount: number, text: string][]} */
-function listCustomerHints({ declined, refundDue }) {
-  const returnTime = formatTime(Math.max(...listDeadlines(declined)));
+/** @type {(context: Context, groups: PaymentGroups) => [amount: number, text: string][]} */
+function listCustomerHints({ bank }, { declined, refundDue }) {
+  const returnTime = formatTime(computeReturnMillis(bank, Math.max(...listDeadlines(declined))));
   return [
     [
       sumPayments(declined),

@@ -30,7 +30,7 @@ const DESCRIPTIONS = {
   overdue: {
     label: "Overdue",
     severity: "warning",
-    text: "Its deadline has passed. It counts only if another phone took it to the bank in time. Connect to find out.",
+    text: "Its deadline has passed. The bank accepts it only for a limited time, so connect as soon as you can.",
   },
   declined: {
     label: "Declined",

@@ -44,6 +44,7 @@ export async function storeBankInfo(store, info) {
       maxPaymentAmount: info.allowance_limits.max_payment_amount,
       maxEscrow: info.allowance_limits.max_escrow,
       hasSealingTickets: info.sealing_tickets,
+      expiryMarginMillis: info.expiry_margin_millis,
     };
     if (!known || isSameCurrency(known.currency, bank.currency))
       await store.commitChanges({ bank });

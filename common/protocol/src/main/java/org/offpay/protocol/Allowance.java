@@ -8,7 +8,8 @@ import org.offpay.protocol.encoding.ByteWriter;
  *
  * @param ceiling the escrow, which bounds the sum of all payments
  * @param expiresAtMillis the last time at which a payment may be created
- * @param uploadDeadlineMillis the last time at which a payment settles; unspent escrow then returns
+ * @param uploadDeadlineMillis a payment that reaches the bank by then settles; unspent escrow
+ *     returns one expiry margin later
  */
 public record Allowance(
     WalletId wallet,

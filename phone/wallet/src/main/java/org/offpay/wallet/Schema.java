@@ -224,7 +224,8 @@ final class Schema {
             bank.allowanceLimits(),
             bank.refundIds(),
             bank.sealingTickets(),
-            bank.version()));
+            bank.version(),
+            bank.expiryMarginMillis()));
   }
 
   private static byte[] encodeJson(Object value) {

@@ -174,10 +174,15 @@ record StoredAccount(Device device, StoreTransaction rows) {
   WalletSummary getSummary() {
     new RestoreGuard(device).stopSpendingIfRestored(rows);
     long nowMillis = new BankClock(device.clock(), rows).estimateTimeMillis();
+    long marginMillis =
+        Schema.BANK_INFO
+            .find(rows)
+            .map(BankInfo::expiryMarginMillis)
+            .orElse(Allowance.DEFAULT_EXPIRY_MARGIN_MILLIS);
     List<AllowanceRecord> allowances =
         Schema.ALLOWANCES
             .scanAll(rows)
-            .filter(record -> nowMillis <= record.getTerms().uploadDeadlineMillis())
+            .filter(record -> nowMillis <= record.getTerms().uploadDeadlineMillis() + marginMillis)
             // Until the bank has signed it again, no payee accepts it.
             .map(record -> hasRevokedKey(record) ? record.withoutSpending() : record)
             .sorted(Comparator.comparingLong(record -> record.getTerms().expiresAtMillis()))
@@ -188,7 +193,8 @@ record StoredAccount(Device device, StoreTransaction rows) {
         allowances,
         history.getTotals(Direction.SENT),
         history.getTotals(Direction.RECEIVED),
-        Payee.getPayerLimit(rows));
+        Payee.getPayerLimit(rows),
+        marginMillis);
   }
 
   private boolean hasRevokedKey(AllowanceRecord record) {

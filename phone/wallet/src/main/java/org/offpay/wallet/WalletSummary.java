@@ -1,6 +1,7 @@
 package org.offpay.wallet;
 
 import java.util.List;
+import org.offpay.protocol.Allowance;
 
 /**
  * What a wallet knows offline. Amounts are minor units.
@@ -8,13 +9,15 @@ import java.util.List;
  * @param timeMillis the wallet's estimate of the bank's time
  * @param allowances in order of expiry
  * @param payerLimit the most unsettled money that the wallet accepts from one payer
+ * @param expiryMarginMillis how long after an upload deadline the bank enforces it
  */
 public record WalletSummary(
     long timeMillis,
     List<AllowanceRecord> allowances,
     Totals sent,
     Totals received,
-    long payerLimit) {
+    long payerLimit,
+    long expiryMarginMillis) {
   /**
    * Sums of payment amounts by state. Pending is unconfirmed plus accepted.
    *
@@ -28,6 +31,11 @@ public record WalletSummary(
     public Totals(long pending, long settled, long rejected) {
       this(pending, settled, rejected, 0, 0, 0);
     }
+  }
+
+  /** Returns when the unspent amount returns to the balance, unless the bank delays its expiry. */
+  public long computeReturnMillis(Allowance allowance) {
+    return allowance.uploadDeadlineMillis() + expiryMarginMillis;
   }
 
   /** Returns the most that one payment can be now. */

@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import okhttp3.HttpUrl;
+import org.jspecify.annotations.Nullable;
 import org.offpay.api.ApiException;
 import org.offpay.api.ApiJson;
 import org.offpay.api.Currency;
@@ -97,6 +98,7 @@ final class TestBank implements AutoCloseable {
   volatile boolean dropsDatagrams;
 
   volatile boolean issuesTickets = true;
+  volatile @Nullable Long expiryMarginMillis;
   volatile boolean opensTickets = true;
   volatile List<AllowanceId> deniedIds = List.of();
   volatile long denyListAgeMillis;
@@ -215,7 +217,7 @@ final class TestBank implements AutoCloseable {
   }
 
   synchronized BankInfo getInfo() {
-    return BankInfo.of(keys, currency, limits, issuesTickets);
+    return BankInfo.of(keys, currency, limits, issuesTickets, expiryMarginMillis);
   }
 
   synchronized void resetSequence(WalletId wallet) {
@@ -451,6 +453,6 @@ final class TestBank implements AutoCloseable {
         IssuedAllowance.of(signer.signAllowance(allowance)),
         Arrays.stream(amounts).sum(),
         amounts.length,
-        timeMillis > allowance.uploadDeadlineMillis());
+        timeMillis > allowance.uploadDeadlineMillis() + ledger.expiryDelayMillis);
   }
 }

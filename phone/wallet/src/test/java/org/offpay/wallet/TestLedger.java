@@ -33,6 +33,10 @@ import org.offpay.protocol.WalletId;
 /** The money of {@link TestBank}: a list of events, from which every figure is computed. */
 final class TestLedger {
   volatile int rejectionCount;
+
+  /** The expiry margin, and any lag or stop of expiry. */
+  volatile long expiryDelayMillis;
+
   private final LongSupplier clock;
   private final List<LedgerEvent> events = new ArrayList<>();
   private final Map<AllowanceId, Allowance> allowances = new LinkedHashMap<>();
@@ -141,7 +145,7 @@ final class TestLedger {
     if (allowance == null) {
       return Outcome.FORGED;
     }
-    if (clock.getAsLong() > allowance.uploadDeadlineMillis()
+    if (clock.getAsLong() > allowance.uploadDeadlineMillis() + expiryDelayMillis
         && !payment.equals(decidedBySerial.get(payment.serial()))) {
       return Outcome.EXPIRED;
     }

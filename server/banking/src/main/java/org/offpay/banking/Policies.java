@@ -102,7 +102,8 @@ public final class Policies {
                   keys.getPublicKeys(),
                   policy.currency(),
                   policy.allowanceLimits(),
-                  policy.sealingTickets()));
+                  policy.sealingTickets(),
+                  policy.expiryMarginMillis()));
       cachedInfo = cached;
     }
     return Optional.of(cached.info());

@@ -23,23 +23,46 @@ public record BankInfo(
     @JsonPropertyDescription("True if allowances come with sealing tickets.")
         @Nullable Boolean sealingTickets,
     @JsonPropertyDescription("Changes with any other field: the bank_version of a sync message.")
-        @Nullable Long version) {
+        @Nullable Long version,
+    @JsonPropertyDescription(
+            "How long after its upload deadline an allowance's escrow returns. Absent means 24 hours.")
+        @Nullable Long expiryMarginMillis) {
   @JsonCreator
   public BankInfo {}
 
   public BankInfo(
       BankId bankId, byte[] keySet, Currency currency, AllowanceLimits allowanceLimits) {
-    this(bankId, keySet, currency, allowanceLimits, null, null, null);
+    this(bankId, keySet, currency, allowanceLimits, null, null, null, null);
   }
 
   /** Returns the bank's current terms, with the version that they determine. */
   public static BankInfo of(
-      BankKeys keys, Currency currency, AllowanceLimits limits, @Nullable Boolean sealingTickets) {
+      BankKeys keys,
+      Currency currency,
+      AllowanceLimits limits,
+      @Nullable Boolean sealingTickets,
+      @Nullable Long expiryMarginMillis) {
     byte[] keySet = keys.encode();
     BankInfo content =
-        new BankInfo(keys.getBankId(), keySet, currency, limits, true, sealingTickets, null);
+        new BankInfo(
+            keys.getBankId(),
+            keySet,
+            currency,
+            limits,
+            true,
+            sealingTickets,
+            null,
+            expiryMarginMillis);
     long version = WalletVersions.computeDigest(ApiJson.write(content)) & Validation.MAX_AMOUNT;
-    return new BankInfo(keys.getBankId(), keySet, currency, limits, true, sealingTickets, version);
+    return new BankInfo(
+        keys.getBankId(),
+        keySet,
+        currency,
+        limits,
+        true,
+        sealingTickets,
+        version,
+        expiryMarginMillis);
   }
 
   /** Decodes the key set and verifies that it belongs to the bank that the caller has pinned. */

@@ -37,16 +37,18 @@ final class BalanceCommand extends WalletSubcommand {
       int remainingSerialCount,
       boolean usable,
       long expiresAtMillis,
-      long uploadDeadlineMillis) {
-    static AllowanceView of(AllowanceRecord record, long timeMillis) {
+      long uploadDeadlineMillis,
+      long returnsAtMillis) {
+    static AllowanceView of(AllowanceRecord record, WalletSummary summary) {
       Allowance terms = record.getTerms();
       return new AllowanceView(
           terms.id().toString(),
           record.getRemainingAmount(),
           record.getRemainingPaymentCount(),
-          record.isUsableAt(timeMillis),
+          record.isUsableAt(summary.timeMillis()),
           terms.expiresAtMillis(),
-          terms.uploadDeadlineMillis());
+          terms.uploadDeadlineMillis(),
+          summary.computeReturnMillis(terms));
     }
   }
 
@@ -56,9 +58,7 @@ final class BalanceCommand extends WalletSubcommand {
     Wallet wallet = directory.openWallet();
     WalletSummary summary = wallet.getSummary();
     List<AllowanceView> allowances =
-        summary.allowances().stream()
-            .map(record -> AllowanceView.of(record, summary.timeMillis()))
-            .toList();
+        summary.allowances().stream().map(record -> AllowanceView.of(record, summary)).toList();
     output.printResult(
         new Result(
             balance,

@@ -69,6 +69,7 @@ final class OnlineCommands {
         int serialCount,
         long expiresAtMillis,
         long uploadDeadlineMillis,
+        long returnsAtMillis,
         boolean repeated,
         long spendable) {}
 
@@ -131,7 +132,7 @@ final class OnlineCommands {
                           : "",
                       paymentCount,
                       WalletText.formatTime(allowance.expiresAtMillis()),
-                      WalletText.formatTime(allowance.uploadDeadlineMillis()));
+                      WalletText.formatTime(summary.computeReturnMillis(allowance)));
       if (result.isRepetition()) {
         printNotice(
             reference == null
@@ -145,6 +146,7 @@ final class OnlineCommands {
               paymentCount,
               allowance.expiresAtMillis(),
               allowance.uploadDeadlineMillis(),
+              summary.computeReturnMillis(allowance),
               result.isRepetition(),
               summary.computeSpendableAmount()),
           text);

@@ -105,7 +105,7 @@ record WalletText(Currency currency) {
           currency.formatAmount(record.getRemainingAmount()),
           record.getRemainingPaymentCount(),
           record.spendable() ? expiry : "not spendable",
-          formatTime(terms.uploadDeadlineMillis()));
+          formatTime(summary.computeReturnMillis(terms)));
     }
     return summary.allowances().isEmpty() ? "" : table.toString();
   }
@@ -157,7 +157,7 @@ record WalletText(Currency currency) {
       return "unknown";
     }
     return formatTime(record.uploadDeadlineMillis())
-        + (nowMillis > record.uploadDeadlineMillis() ? " (missed)" : "");
+        + (nowMillis > record.uploadDeadlineMillis() ? " (passed; upload it now)" : "");
   }
 
   private String formatState(PaymentRecord record) {
