@@ -24,13 +24,31 @@ export function sumUnspentAmounts(records) {
  * @param {number} timeMillis
  */
 export function isUsable(record, bank, timeMillis) {
+  const signingKey = findSigningKey(bank.keys, record.allowance.signingKeyId);
+  return signingKey !== undefined && isUsableOnceSigned(record, timeMillis);
+}
+
+/**
+ * Returns whether `amount` could be paid from an allowance if its signing key were valid.
+ * @param {AllowanceRecord} record
+ * @param {number} timeMillis
+ * @param {number} amount
+ */
+export function couldPay(record, timeMillis, amount) {
+  return isUsableOnceSigned(record, timeMillis) && amount <= getMaxPayment(record);
+}
+
+/**
+ * @param {AllowanceRecord} record
+ * @param {number} timeMillis
+ */
+function isUsableOnceSigned(record, timeMillis) {
   const { allowance, isSpendable, usedSerialCount } = record;
   return (
     isSpendable &&
     !isBehindCounter(record) &&
     usedSerialCount < allowance.serialCount &&
-    timeMillis <= allowance.expiresAtMillis &&
-    findSigningKey(bank.keys, allowance.signingKeyId) !== undefined
+    timeMillis <= allowance.expiresAtMillis
   );
 }
 

@@ -77,9 +77,7 @@ async function applyEpoch(store, bank, epoch, appliedEpochs) {
     .filter(({ isSpendable }) => !isSpendable)
     .map((record) => {
       const { allowanceId } = record.allowance;
-      const own = payments.filter(
-        ({ payment, deviceName }) => payment.allowanceId === allowanceId && !deviceName,
-      );
+      const own = payments.filter(({ payment }) => payment.allowanceId === allowanceId);
       return { ...record, usedSerialCount: own.length, spentAmount: sumPayments(own) };
     });
   const account = await store.getSetting("account");

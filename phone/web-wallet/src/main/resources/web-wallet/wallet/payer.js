@@ -11,7 +11,7 @@ import {
 import { matchesCurrency } from "../protocol/request-id.js";
 import { sealReply } from "../protocol/sealing.js";
 import { createWalletVerifier, verifyMessage } from "../protocol/signatures.js";
-import { isUsable, selectAllowance } from "./allowances.js";
+import { couldPay, isUsable, selectAllowance } from "./allowances.js";
 import { deriveRecord, isAcceptance, isDeclined } from "./payment-record.js";
 import { listPaymentsOfRequest } from "./payments.js";
 import { computeSaleTime } from "./sale-time.js";
@@ -132,6 +132,10 @@ async function findStoredPayment(store, { requestId, payee, amount }) {
 async function selectFunds(store, { bank, nowMillis }, request) {
   const records = await store.database.getAll("allowances");
   const usableNow = records.filter((record) => isUsable(record, bank, nowMillis));
+  const covering = records.filter((record) => couldPay(record, nowMillis, request.amount));
+  if (covering.length > 0 && !covering.some((record) => usableNow.includes(record))) {
+    throw new WalletError("The bank has replaced its keys. Connect once, then pay.");
+  }
   const usable = usableNow.filter((record) => isUsable(record, bank, request.createdAtMillis));
   if (usable.length === 0 && usableNow.length > 0) {
     throw new WalletError(

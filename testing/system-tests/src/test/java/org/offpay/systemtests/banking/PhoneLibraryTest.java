@@ -140,6 +140,22 @@ class PhoneLibraryTest {
   }
 
   @Test
+  void synchronize_sellerWithoutABalanceHasDeclined_refundsInOneCall() throws IOException {
+    OffpayPhone shop = createSeller();
+    shop.getWallet().setPayerLimit(0);
+    // With several buyers, some credits come from another shard.
+    for (int index = 0; index < 6; index++) {
+      OffpayPhone buyer = createBuyer(500);
+      assertThat(sellFor(shop, buyer, 350).evaluateSale(350)).isEqualTo(SaleResult.DECLINED);
+
+      assertThat(shop.synchronize().refundRefusals()).isEmpty();
+
+      assertThat(shop.getWallet().listPayments(Long.MAX_VALUE, 1).get(0).refundedAmount())
+          .isEqualTo(350);
+    }
+  }
+
+  @Test
   void unloadAllowances_afterMergedLoads_returnsAllThatIsNotSigned() throws IOException {
     OffpayPhone shop = createSeller();
     OffpayPhone buyer = createBuyer(200);
