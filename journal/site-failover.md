@@ -18,6 +18,10 @@ lost a full second, which rules out a p99 of under 1 s.
 | **A second attempt waits before each costly step while another is in that step and not overdue** | Built. Nothing is cancelled, and a slow link pays one idle TCP connection. |
 | **One datagram as a probe** | Built. It counts as neither an attempt nor a loss. The window moves to the gateway that answers, and is not halved for a gateway that never answered. |
 
+The first version still left phones waiting 3 to 10 s when the lost site had also led their shard. Gateways then answer "in progress", and the benchmark's traces showed
+two mistakes: a phone moved on to the next gateway of the list although that had ignored its probe, and each such answer doubled the timeout as if it were a loss.
+A phone now prefers gateways that have answered, and doubles only after a loss.
+
 ## What remains
 
 - Phones do not learn zones from the bank, and answers do not say which gateways are down.

@@ -8,6 +8,9 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import javax.crypto.Cipher;
 import org.jspecify.annotations.Nullable;
 import org.offpay.client.DatagramRouter.Route;
@@ -65,6 +68,7 @@ public final class DatagramExchange {
     final byte[] datagram;
     final BitSet triedGateways = new BitSet();
     int attemptCount;
+    int lossCount;
     int gatewayIndex;
     long sentAtNanos;
     boolean hasAnswer;
@@ -74,6 +78,9 @@ public final class DatagramExchange {
 
     /** Set while the gateway has answered the last transmission with packets in progress. */
     boolean isInProgress;
+
+    /** Whether the last transmission got an answer, if only that it should be repeated. */
+    boolean isAcknowledged;
 
     Slot(Route route, SyncRequest request, byte[] datagram) {
       packetIndexes = route.packetIndexes();
@@ -98,6 +105,7 @@ public final class DatagramExchange {
   /** The gateways that have failed a datagram, and get no further first transmissions. */
   private final BitSet avoidedGateways = new BitSet();
 
+  private final BitSet contactedGateways = new BitSet();
   private final BitSet responsiveGateways = new BitSet();
 
   private @Nullable Probe probe;
@@ -177,10 +185,12 @@ public final class DatagramExchange {
           && getDelayNanos(slot, nowNanos) <= 0) {
         slot.gatewayIndex = selectDestination(slot, nowNanos);
         slot.isInProgress = false;
+        slot.isAcknowledged = false;
         slot.attemptCount++;
         slot.sentAtNanos = nowNanos;
         slot.isUnambiguous = !slot.triedGateways.get(slot.gatewayIndex);
         slot.triedGateways.set(slot.gatewayIndex);
+        contactedGateways.set(slot.gatewayIndex);
         return new Transmission(slot.gatewayIndex, slot.datagram);
       }
     }
@@ -262,6 +272,7 @@ public final class DatagramExchange {
             .filter(issued -> !slot.hasAnswer && issued.getKeyId() == token.getKeyId())
             .collect(toList());
     slot.hasAnswer = true;
+    slot.isAcknowledged = true;
     slot.isInProgress =
         response.retryAfterSeconds() == 0 && response.results().contains(Undecided.RETRY);
     // A section that found no shard is repeated after its timeout, as if the answer were lost.
@@ -300,6 +311,7 @@ public final class DatagramExchange {
     int index = findNextGateway(first.gatewayIndex);
     probe = new Probe(first, index, nowNanos);
     first.triedGateways.set(index);
+    contactedGateways.set(index);
     return new Transmission(index, first.datagram);
   }
 
@@ -328,8 +340,10 @@ public final class DatagramExchange {
   /** The datagrams that were in flight together reduce the window once. */
   private void handleTimeout(Slot slot, long nowNanos) {
     // One gateway's silence, while another answers, is no sign of congestion.
-    boolean isGatewaySilent = hasAnswer() && !responsiveGateways.get(slot.gatewayIndex);
-    if (!isGatewaySilent && slot.sentAtNanos >= windowReducedAtNanos) {
+    boolean isLoss =
+        !slot.isAcknowledged && !(hasAnswer() && !responsiveGateways.get(slot.gatewayIndex));
+    slot.lossCount += isLoss ? 1 : 0;
+    if (isLoss && slot.sentAtNanos >= windowReducedAtNanos) {
       windowReducedAtNanos = nowNanos;
       window = Math.max(1, window / 2);
     }
@@ -342,8 +356,24 @@ public final class DatagramExchange {
   private void avoidGateway(int index) {
     avoidedGateways.set(index);
     if (gatewayIndex == index) {
-      gatewayIndex = findNextGateway(index);
+      gatewayIndex = selectSuccessor(index);
     }
+  }
+
+  /** Prefers another gateway that has answered, then an untried one, to one that is silent. */
+  private int selectSuccessor(int index) {
+    int[] candidates =
+        IntStream.rangeClosed(1, gatewayCount)
+            .map(offset -> (index + offset) % gatewayCount)
+            .filter(candidate -> !unreachableGateways.get(candidate))
+            .toArray();
+    return Stream.<IntPredicate>of(
+            candidate -> candidate != index && responsiveGateways.get(candidate),
+            candidate -> !contactedGateways.get(candidate),
+            responsiveGateways::get)
+        .flatMapToInt(isSuitable -> Arrays.stream(candidates).filter(isSuitable))
+        .findFirst()
+        .orElse(findNextGateway(index));
   }
 
   private List<Slot> listInWindow() {
@@ -358,6 +388,6 @@ public final class DatagramExchange {
         roundTripNanos == 0
             ? FIRST_TIMEOUT_NANOS
             : roundTripNanos + Math.max(MIN_TIMEOUT_MARGIN_NANOS, roundTripNanos / 2);
-    return (timeoutNanos << (slot.attemptCount - 1)) - (nowNanos - slot.sentAtNanos);
+    return (timeoutNanos << slot.lossCount) - (nowNanos - slot.sentAtNanos);
   }
 }

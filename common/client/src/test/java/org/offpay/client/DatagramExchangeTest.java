@@ -14,6 +14,8 @@ import java.util.Random;
 import java.util.Set;
 import javax.crypto.Cipher;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.client.DatagramExchange.Answer;
 import org.offpay.client.DatagramExchange.Transmission;
 import org.offpay.protocol.BankId;
@@ -39,6 +41,42 @@ class DatagramExchangeTest {
   private final DatagramToken token = keys.issueToken(random);
 
   private record Arrival(long nanos, int gatewayIndex, byte[] bytes) {}
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void exchange_oneGatewaySilentDuringAnElection_endsSoonAfterTheElection(int silentIndex) {
+    long electionEndNanos = MILLISECONDS.toNanos(1_500);
+    DatagramExchange exchange = createExchange(1);
+    PriorityQueue<Arrival> network = new PriorityQueue<>(Comparator.comparingLong(Arrival::nanos));
+    long nowNanos = 0;
+    Answer last = null;
+    while (true) {
+      for (Transmission sent : pollAll(exchange, nowNanos)) {
+        long holdEndNanos = nowNanos + MILLISECONDS.toNanos(700);
+        long decidedAtNanos = Math.max(electionEndNanos, nowNanos + MILLISECONDS.toNanos(100));
+        if (sent.gatewayIndex() != silentIndex) {
+          network.add(
+              new Arrival(
+                  Math.min(holdEndNanos, decidedAtNanos),
+                  sent.gatewayIndex(),
+                  answerDatagram(sent, holdEndNanos < decidedAtNanos ? Undecided.RETRY : null, 0)));
+        }
+      }
+      long waitNanos = exchange.getWaitNanos(nowNanos);
+      if (waitNanos == 0) {
+        break;
+      }
+      nowNanos += waitNanos;
+      if (!network.isEmpty() && network.peek().nanos() <= nowNanos) {
+        Arrival arrival = network.remove();
+        nowNanos = arrival.nanos();
+        last = exchange.acceptDatagram(arrival.bytes(), arrival.gatewayIndex(), nowNanos);
+      }
+    }
+
+    assertThat(last.response().results()).singleElement().isInstanceOf(UploadResult.Decided.class);
+    assertThat(nowNanos / 1_000_000).isLessThan(1_800);
+  }
 
   @Test
   void pollTransmission_firstGatewaySilent_probesOnceAndMovesTheWholeWindow() {
@@ -154,7 +192,7 @@ class DatagramExchangeTest {
     }
 
     assertThat(timesMillis).containsExactly(0L, 300L, 1_000L, 3_000L, 7_000L);
-    assertThat(sent).extracting(Transmission::gatewayIndex).containsExactly(0, 1, 1, 2, 0);
+    assertThat(sent).extracting(Transmission::gatewayIndex).containsExactly(0, 1, 2, 0, 1);
     assertThat(sent)
         .allSatisfy(next -> assertThat(next.datagram()).isEqualTo(sent.get(0).datagram()));
   }
