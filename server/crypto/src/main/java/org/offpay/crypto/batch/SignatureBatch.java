@@ -23,7 +23,7 @@ public final class SignatureBatch {
   private final int recheckInterval;
   private final boolean isIsolated;
   private final List<HintedSignature> signatures = new ArrayList<>();
-  private final BitSet libraryIndexes = new BitSet();
+
   private final BitSet validIndexes = new BitSet();
   private @Nullable BatchEquation equation;
   private @Nullable BatchBudget isolatedBudget;
@@ -71,8 +71,7 @@ public final class SignatureBatch {
     }
     verifier.recordVerdicts(validIndexes.cardinality(), size());
     for (int index = 0; index < size(); index++) {
-      libraryIndexes.set(index, !validIndexes.get(index));
-      if (libraryIndexes.get(index)) {
+      if (!validIndexes.get(index)) {
         validIndexes.set(index, signatures.get(index).verifyWith(library));
       }
     }
@@ -82,11 +81,6 @@ public final class SignatureBatch {
   /** Returns the verdict of a signature that was added before the last {@link #verify}. */
   public boolean isValid(int index) {
     return validIndexes.get(Objects.checkIndex(index, verifiedCount));
-  }
-
-  /** Returns whether a verified signature was accepted without the library. */
-  public boolean isAcceptedByEquation(int index) {
-    return !libraryIndexes.get(Objects.checkIndex(index, verifiedCount));
   }
 
   public void clear() {

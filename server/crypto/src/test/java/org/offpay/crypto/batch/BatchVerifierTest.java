@@ -161,6 +161,21 @@ class BatchVerifierTest {
     }
   }
 
+  @Test
+  void startOnDemand_untilTheLibraryHasHadEnoughWork_doesNotWarmUp() throws InterruptedException {
+    try (BatchVerifier started = BatchVerifier.startOnDemand(LIBRARY)) {
+      started.recordVerdicts(0, BatchVerifier.WARM_UP_DEMAND_COUNT - 1);
+      started.awaitWarmUp(Duration.ofMinutes(10));
+      assertThat(started.getState()).isEqualTo(BatchVerifier.State.WARMING_UP);
+
+      verifyAll(started.createBatch(), signatures);
+      started.awaitWarmUp(Duration.ofMinutes(10));
+
+      assertThat(started.getState())
+          .isIn(BatchVerifier.State.ACTIVE, BatchVerifier.State.UNSUPPORTED);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

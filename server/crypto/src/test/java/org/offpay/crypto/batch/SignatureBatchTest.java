@@ -22,7 +22,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.bouncycastle.math.ec.ECPoint;
 import org.bouncycastle.util.BigIntegers;
@@ -269,8 +268,7 @@ class SignatureBatchTest {
     assertThat(verifier.getBatchedCount() - initialCount)
         .as("batched")
         .isEqualTo(expectedBatchedCount);
-    assertThat(IntStream.range(0, batch.size()).filter(batch::isAcceptedByEquation))
-        .hasSize(expectedBatchedCount);
+
     assertThat(verifier.getState()).isEqualTo(BatchVerifier.State.ACTIVE);
   }
 

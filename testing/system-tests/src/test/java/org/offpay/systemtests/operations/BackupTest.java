@@ -1,22 +1,27 @@
 package org.offpay.systemtests.operations;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.offpay.admin.ClusterDirectory;
 import org.offpay.admin.ServerId;
 import org.offpay.admin.backup.BackupDirectory;
 import org.offpay.admin.backup.BackupManifest;
 import org.offpay.api.snapshot.Snapshot;
+import org.offpay.crypto.keyring.KeyFiles;
 import org.offpay.localcluster.LocalCluster;
 import org.offpay.localcluster.LocalClusterOptions;
 import org.offpay.localcluster.network.PortAllocator;
@@ -87,6 +92,7 @@ class BackupTest {
       CommandResult.runOffpay("audit", "--full", "--cluster=" + restored.getDirectory().getPath())
           .requireSuccess();
     }
+    assertHoldsNoWrappingKey(backup);
     assertDamageIsDetected(backup, manifest);
   }
 
@@ -110,6 +116,29 @@ class BackupTest {
         });
 
     CommandResult.runOffpay("backup", "verify", backup.toString()).requireSuccess();
+  }
+
+  private void assertHoldsNoWrappingKey(Path backup) throws IOException {
+    ClusterDirectory cluster = test.getCluster().getDirectory();
+    List<String> secrets =
+        cluster.listServers().stream()
+            .map(
+                server ->
+                    KeyFiles.readWrappingKey(cluster.getServerDirectory(server)).exposeBytes())
+            .flatMap(
+                secret ->
+                    Stream.of(
+                        new String(secret, ISO_8859_1), Base64.getEncoder().encodeToString(secret)))
+            .toList();
+    try (Stream<Path> paths = Files.walk(backup)) {
+      assertThat(paths.filter(Files::isRegularFile))
+          .isNotEmpty()
+          .allSatisfy(
+              file ->
+                  assertThat(secrets)
+                      .as("wrapping keys in %s", file)
+                      .noneMatch(Files.readString(file, ISO_8859_1)::contains));
+    }
   }
 
   private void assertDamageIsDetected(Path backup, BackupManifest manifest) throws IOException {

@@ -45,6 +45,9 @@ class InterruptedTopologyChangeTest {
     admin.getDirectory().writeTopology(initial);
     assertThat(test.runCommand("topology", "add-node", address)).contains("node-3");
     assertThat(admin.getDirectory().readTopology().nodes()).hasSize(4);
+    assertThat(new KeyOperations(admin).fetchRing().recipients())
+        .map(Recipient::name)
+        .contains("node-3");
     Topology.Shard moving = new Topology.Shard(0, List.of(0, 1, 3), 0, Topology.ShardState.ACTIVE);
     publishPlacement(moving);
     new ShardMover(admin, progress -> {}).rebalanceShards();
@@ -55,6 +58,10 @@ class InterruptedTopologyChangeTest {
     test.runCommand("topology", "remove", "node-3");
     test.runCommand("topology", "remove", "node-3");
 
+    assertThat(new KeyOperations(admin).fetchRing().recipients())
+        .map(Recipient::name)
+        .contains("node-2")
+        .doesNotContain("node-3");
     assertThat(admin.fetchTopology().nodes()).isEqualTo(initial.nodes());
     assertThat(admin.fetchTopology().getShard(0).replicas()).containsExactly(0, 1, 2);
   }
