@@ -25,7 +25,7 @@ At a printed code, giving all buyers the seller's one open request would let two
 a request of her own, and the seller keeps no state that a retry needs. The one request on a screen is held only while a channel is open.
 The price is a stored request for each stranger who asks, hence the limit of one unpaid request in 2 s.
 
-After a killed app, a second scan of a printed code must not pay twice. The wallet already keeps unacknowledged replies, so the purchase repeats such a reply instead. It does
+After a killed app, a second scan of a printed code must not pay twice, and neither must a sale that the seller has typed in again. The wallet already keeps unacknowledged replies, so the purchase repeats such a reply instead. It does
 so only for an hour: many QR buyers never scan the acknowledgement, and would otherwise have to scan twice on each later visit.
 
 ## Comparing codes

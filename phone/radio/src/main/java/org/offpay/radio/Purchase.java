@@ -81,7 +81,6 @@ final class Purchase {
   private @Nullable PaymentRequest request;
   private long amount;
   private boolean isComparison;
-  private boolean isScannedRequest;
   private int comparisonCount;
   private @Nullable PaymentReply reply;
   private boolean isRepetition;
@@ -105,9 +104,10 @@ final class Purchase {
           seller = getSellerId(terms.payee().key());
           request = scanned;
           amount = terms.amount();
-          isScannedRequest = true;
           if (wallet.findPayment(terms.requestId()).isPresent()) {
             repeatReply(wallet.payRequest(scanned));
+          } else {
+            resumeInterruptedPayment();
           }
         });
   }
@@ -212,7 +212,7 @@ final class Purchase {
   private void sendPayment(Attempt offeringAttempt) {
     runWalletStep(
         () -> {
-          if (!isScannedRequest) {
+          if (isComparison) {
             resumeInterruptedPayment();
           }
           if (reply == null) {
@@ -340,7 +340,7 @@ final class Purchase {
 
     private void acceptRefusal(SaleRefusal refusal) {
       switch (refusal) {
-        case BUSY -> {}
+        case BUSY -> timeoutStatus = Status.SELLER_BUSY;
         case OTHER_SELLER -> candidate.isExcluded = true;
         case SALE_CLOSED -> excludeCandidate(candidate, Status.SALE_CLOSED);
         case AMOUNT_REQUIRED -> excludeCandidate(candidate, Status.AMOUNT_REQUIRED);

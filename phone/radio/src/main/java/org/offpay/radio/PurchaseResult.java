@@ -26,6 +26,8 @@ public record PurchaseResult(
     /** The payment is signed and may settle. The next purchase from this seller repeats it. */
     UNCONFIRMED,
     SELLER_NOT_FOUND,
+    /** Until the timeout, another buyer held the request, or strangers flooded the seller. */
+    SELLER_BUSY,
     /** The request is paid, or no longer on the seller's screen. */
     SALE_CLOSED,
     /** The seller has set no amount, so the buyer must name one. */

@@ -85,6 +85,37 @@ class RadioSaleTest {
   }
 
   @Test
+  void purchase_anotherBuyerHoldsTheRequest_reportsABusySeller() {
+    PeerMessage code = seller.startSelling(Discovery.SCREEN_CODE);
+    Buyer undecided = fixture.createHandset("Undecided").startPurchase(code, offer -> {});
+    air.runUntil(() -> !undecided.offers.isEmpty(), 2_000);
+
+    assertThat(buyer.startPurchase(seller, code).awaitStatus()).isEqualTo(Status.SELLER_BUSY);
+  }
+
+  @Test
+  void purchase_sellerRetypesAnUnconfirmedSale_deliversTheFirstPaymentInstead() {
+    PaymentRequest first = (PaymentRequest) seller.startSelling(Discovery.SCREEN_CODE);
+    buyer.wallet.payRequest(first);
+
+    Buyer purchase = buyer.startPurchase(seller, seller.startSelling(Discovery.SCREEN_CODE));
+
+    assertThat(purchase.awaitStatus()).isEqualTo(Status.EARLIER_PAYMENT_CONFIRMED);
+    assertThat(seller.saleResults).containsExactly(SaleResult.OTHER_REQUEST);
+    assertThat(seller.getReceivedAmount()).isEqualTo(buyer.getSentAmount()).isEqualTo(PRICE);
+  }
+
+  @Test
+  void purchase_unacknowledgedPaymentIsOverAnHourOld_paysAgain() {
+    buyer.wallet.payRequest(seller.wallet.requestPayment(PRICE));
+    air.advanceTime(Purchase.RESUMPTION_PERIOD.toMillis() + 1);
+
+    Buyer purchase = buyer.startPurchase(seller, seller.startSelling(Discovery.STALL_CODE));
+
+    assertThat(purchase.awaitStatus()).isEqualTo(Status.PAID);
+  }
+
+  @Test
   void purchase_stallCodeWhileScreenShowsRequest_paysThatRequest() {
     PaymentRequest request = (PaymentRequest) seller.startSelling(Discovery.SCREEN_CODE);
     PeerMessage printed = PeerText.parseMessage(PeerText.formatMessage(seller.getStallCode()));

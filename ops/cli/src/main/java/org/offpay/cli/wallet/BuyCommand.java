@@ -103,6 +103,7 @@ final class BuyCommand extends RadioSubcommand {
                   + " more, or give her 'accept' this reply: "
                   + PeerText.formatMessage(requireNonNull(result.reply()));
           case SELLER_NOT_FOUND -> "nothing was paid: the seller is not in range, or not selling";
+          case SELLER_BUSY -> "nothing was paid: the seller is serving another buyer";
           case SALE_CLOSED -> "nothing was paid: the seller no longer offers this sale";
           case AMOUNT_REQUIRED -> "nothing was paid: the seller has no price, so pass --amount";
           case AMOUNT_REFUSED -> "nothing was paid: the seller does not take this amount";
