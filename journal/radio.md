@@ -55,3 +55,15 @@ had not delivered after 30 clean minutes. Each direction now has its own delays.
 
 On BlueZ, the first sale waited 10 s to connect. The purchase keeps scanning, for sellers that it has not seen yet, and Linux 6.1 starts a connection only when the current scan period ends.
 The adapter now stops the scan while it connects. A whole sale with a cut link then took 4-7 s, including the start of two JVMs.
+
+## In the crowd simulator
+
+Each encounter now runs a real `Radio` on each side, with a stopped clock: the schedule, not the scan, decides who meets. One run of each build on 3 busy cores:
+
+| Schedule | Decided, before and after | Radio kB per phone | Real time of the schedule |
+|---|---|---|---|
+| Festival, 2,000 phones, 1 day | 93.0%, 93.0% | 57.5, 63.0 | 18 s, 23 s |
+| Office trace | 98.0%, 98.0% | 705, 769 | 24 s, 27 s |
+
+So the frame header and the offer cost 9% more bytes. The simulator does not show what the scan schedule costs: a scan in 30 s misses many contacts of 5 s. That needs
+a schedule of who is in range, and for how long, instead of one of contacts.

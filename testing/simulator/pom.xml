@@ -24,6 +24,11 @@
     </dependency>
     <dependency>
       <groupId>org.offpay</groupId>
+      <artifactId>offpay-radio</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.offpay</groupId>
       <artifactId>offpay-relay</artifactId>
       <version>${project.version}</version>
     </dependency>

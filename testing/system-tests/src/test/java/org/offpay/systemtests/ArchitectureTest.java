@@ -79,7 +79,7 @@ class ArchitectureTest {
               "protocol crypto ledger.api cluster transport ledgerclient api client admin localcluster"),
           entry(
               "simulator",
-              "protocol crypto cluster.config api client wallet relay admin localcluster"));
+              "protocol crypto cluster.config api client wallet relay radio admin localcluster"));
 
   @TestFactory
   Stream<DynamicTest> module_usesOnlyItsAllowedDependencies() {

@@ -2,29 +2,24 @@ package org.offpay.simulator.phone;
 
 import static java.util.Objects.requireNonNull;
 
-import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.offpay.protocol.peer.Acknowledgement;
-import org.offpay.protocol.peer.PaymentReply;
-import org.offpay.protocol.peer.PaymentRequest;
-import org.offpay.relay.Contact;
-import org.offpay.relay.link.Fragmenter;
+import org.offpay.radio.RelaySchedule;
 import org.offpay.simulator.phone.Turn.Kind;
 import org.offpay.simulator.result.Counter;
 import org.offpay.simulator.schedule.Encounter;
-import org.offpay.simulator.schedule.RelayBehavior;
 
 /**
  * One phone's part in an encounter: the sale, if any, then a relay contact. The two sides share
  * nothing but {@link Turn}s, so they run alike in one process and in two.
  */
 public final class EncounterSide {
+  private static final RelaySchedule SCHEDULE = RelaySchedule.BATTERY;
+
   private final Phone phone;
   private final Encounter encounter;
   private final @Nullable Sale sale;
-  private @Nullable Contact contact;
+  private @Nullable EncounterRadio relayRadio;
   private int contactByteCount;
 
   public EncounterSide(Phone phone, Encounter encounter) {
@@ -46,18 +41,14 @@ public final class EncounterSide {
         switch (countTurn(turn).kind()) {
           case RETRY -> getSale().requestPayment();
           case REQUEST ->
-              getSale()
-                  .payRequest(turn.decodeMessage(PaymentRequest.class))
-                  .orElseGet(this::initiateContact);
-          case REPLY -> getSale().acceptPayment(turn.decodeMessage(PaymentReply.class));
-          case ACKNOWLEDGEMENT ->
-              getSale()
-                  .confirmPayment(turn.decodeMessage(Acknowledgement.class))
-                  .orElseGet(this::initiateContact);
-          case RELAY_FRAMES ->
-              receiveFrames(turn) ? sendFrames() : new Turn(Kind.FINAL_RELAY_FRAMES, List.of());
+              getSale().startPurchase(turn.frames().get(0)).orElseGet(this::initiateContact);
+          case SALE_FRAMES ->
+              phone.getIndex() == encounter.initiator()
+                  ? getSale().answerBuyer(turn.frames())
+                  : getSale().answerSeller(turn.frames()).orElseGet(this::initiateContact);
+          case RELAY_FRAMES -> answerContact(turn);
           case FINAL_RELAY_FRAMES -> {
-            receiveFrames(turn);
+            exchangeFrames(turn.frames(), 0);
             yield null;
           }
         };
@@ -66,11 +57,7 @@ public final class EncounterSide {
 
   /** Called after the final turn, on both sides. */
   public void finishEncounter() {
-    requireNonNull(contact).close();
-    phone
-        .getContext()
-        .metrics()
-        .addToCounter(Counter.DENY_LIST_RADIO_BYTES, contact.getDenyListByteCount());
+    requireNonNull(relayRadio).endEncounter();
     phone.deliverVerdicts();
   }
 
@@ -79,53 +66,39 @@ public final class EncounterSide {
   }
 
   private Turn initiateContact() {
-    contact = phone.openContactRelay().initiateContact(getPeerId(), encounter.mtu());
-    return sendFrames();
+    startRelaying().finishScan(SCHEDULE);
+    return answerContact(new Turn(Kind.RELAY_FRAMES, List.of()));
   }
 
-  /** Returns false if the relay refused a frame. */
-  private boolean receiveFrames(Turn turn) {
-    if (contact == null) {
-      contact = phone.openContactRelay().acceptContact(getPeerId(), encounter.mtu());
-    }
-    contactByteCount += turn.countRadioBytes(encounter.mtu());
-    try {
-      for (byte[] frame : turn.frames()) {
-        contact.acceptFrame(frame);
-      }
-      return true;
-    } catch (IOException e) {
-      incrementCounter(Counter.FAILED_CONTACTS);
-      return false;
-    }
+  private EncounterRadio startRelaying() {
+    relayRadio = new EncounterRadio(phone, phone.getPrimaryWallet(), encounter);
+    relayRadio.getRadio().startRelaying(SCHEDULE);
+    return relayRadio;
   }
 
-  private Turn sendFrames() {
-    Contact sender = requireNonNull(contact);
-    List<byte[]> frames = new ArrayList<>();
-    for (byte[] frame = sender.pollFrame(); frame != null; frame = sender.pollFrame()) {
-      contactByteCount += frame.length + Fragmenter.FRAME_OVERHEAD;
-      if (contactByteCount > encounter.maxByteCount()) {
-        incrementCounter(Counter.CUT_CONTACTS);
-        return new Turn(Kind.FINAL_RELAY_FRAMES, frames);
-      }
-      frames.add(phone.transmitFrame(frame));
+  private Turn answerContact(Turn received) {
+    contactByteCount += received.countRadioBytes();
+    List<byte[]> frames =
+        exchangeFrames(received.frames(), encounter.maxByteCount() - contactByteCount);
+    boolean isCut = requireNonNull(relayRadio).isCut();
+    if (isCut) {
+      incrementCounter(Counter.CUT_CONTACTS);
     }
-    // After a corrupted length prefix both sides wait for bytes, until a real link would time out.
-    return new Turn(
-        sender.isFinished() || frames.isEmpty() ? Kind.FINAL_RELAY_FRAMES : Kind.RELAY_FRAMES,
-        frames);
+    // After a damaged length prefix both sides wait for bytes, until a real link would time out.
+    Turn answer =
+        new Turn(
+            isCut || frames.isEmpty() ? Kind.FINAL_RELAY_FRAMES : Kind.RELAY_FRAMES,
+            frames.stream().map(phone::transmitFrame).toList());
+    contactByteCount += answer.countRadioBytes();
+    return answer;
   }
 
-  private String getPeerId() {
-    int peer = encounter.getPeer(phone.getIndex());
-    return phone.getContext().scenario().getBehavior(peer) == RelayBehavior.FLOOD
-        ? peer + "/" + encounter.id()
-        : Integer.toString(peer);
+  private List<byte[]> exchangeFrames(List<byte[]> frames, int maxByteCount) {
+    return (relayRadio == null ? startRelaying() : relayRadio).exchangeFrames(frames, maxByteCount);
   }
 
   private Turn countTurn(Turn turn) {
-    phone.addRadioBytes(turn.countRadioBytes(encounter.mtu()));
+    phone.addRadioBytes(turn.countRadioBytes());
     return turn;
   }
 

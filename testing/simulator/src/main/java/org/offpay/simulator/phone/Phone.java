@@ -182,7 +182,7 @@ public final class Phone {
    */
   public boolean synchronize(
       ApiClient gateways, UploadBackoff backoff, IntConsumer answerListener) {
-    Wallet wallet = apps.get(0).getWallet();
+    Wallet wallet = getPrimaryWallet();
     RelayCarrier carrier =
         new RelayCarrier(
             relay,
@@ -214,7 +214,7 @@ public final class Phone {
   /** Fetches the deny list once, and passes it to the relay. */
   public void refreshDenyList(ApiClient gateways) {
     denyListSlot = timeSeconds / Schedule.SLOT_SECONDS;
-    Wallet wallet = apps.get(0).getWallet();
+    Wallet wallet = getPrimaryWallet();
     try {
       new OnlineWallet(wallet, gateways).refreshDenyList();
     } catch (IOException | ApiException e) {
@@ -225,6 +225,14 @@ public final class Phone {
 
   Optional<DenyList> findRelayedDenyList() {
     return relay.findDenyList();
+  }
+
+  RelayOptions getRelayOptions() {
+    return relayOptions;
+  }
+
+  Wallet getPrimaryWallet() {
+    return apps.get(0).getWallet();
   }
 
   PhoneContext getContext() {

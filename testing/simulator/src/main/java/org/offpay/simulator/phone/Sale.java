@@ -6,12 +6,17 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.offpay.protocol.PacketHeader;
 import org.offpay.protocol.Payment;
 import org.offpay.protocol.PaymentId;
-import org.offpay.protocol.peer.Acknowledgement;
-import org.offpay.protocol.peer.PaymentReply;
 import org.offpay.protocol.peer.PaymentRequest;
+import org.offpay.protocol.peer.PeerMessage;
+import org.offpay.radio.PurchaseListener;
+import org.offpay.radio.PurchaseResult;
+import org.offpay.radio.Radio;
+import org.offpay.radio.SaleTerms;
+import org.offpay.radio.SellerListener;
 import org.offpay.simulator.phone.Turn.Kind;
 import org.offpay.simulator.result.Counter;
 import org.offpay.simulator.result.Metrics;
@@ -20,13 +25,14 @@ import org.offpay.simulator.schedule.Encounter;
 import org.offpay.simulator.schedule.Scenario;
 import org.offpay.wallet.Acceptance;
 import org.offpay.wallet.PaymentRecord;
+import org.offpay.wallet.SaleResult;
 import org.offpay.wallet.Wallet;
 import org.offpay.wallet.WalletException;
 
 /**
  * One phone's part in a payment. After a kill on either side, the two start again from the request.
  */
-final class Sale {
+final class Sale implements SellerListener, PurchaseListener {
   private static final int MAX_KILL_COUNT = 3;
   private static final Turn RETRY = new Turn(Kind.RETRY, List.of());
 
@@ -36,6 +42,9 @@ final class Sale {
   private final Scenario scenario;
   private final Metrics metrics;
   private final SplittableRandom random;
+  private @Nullable EncounterRadio radio;
+  private @Nullable Acceptance acceptance;
+  private @Nullable PurchaseResult result;
   private int killCount;
   private boolean isAcceptanceRecorded;
 
@@ -48,62 +57,107 @@ final class Sale {
     random = Draw.KILL.createRandom(scenario.activity().seed(), encounter.id(), phone.getIndex());
   }
 
+  /** Starts the seller's radio, and returns the code on her screen. */
   Turn requestPayment() {
     String order = Long.toString(encounter.id());
     // The payer needs the same request to repeat his reply, even if it is already decided.
-    return runStep(
+    Optional<PaymentRequest> request =
+        runStep(
             wallet ->
                 wallet
                     .findOrderRequest(order)
-                    .orElseGet(() -> wallet.requestPayment(encounter.amount(), order)))
-        .map(request -> Turn.ofMessage(Kind.REQUEST, request))
-        .orElseGet(this::requestPayment);
-  }
-
-  /** Returns the payer's answer, or nothing if the sale is over. */
-  Optional<Turn> payRequest(PaymentRequest request) {
-    try {
-      return Optional.of(
-          runStep(wallet -> wallet.payRequest(request))
-              .map(reply -> Turn.ofMessage(Kind.REPLY, reply))
-              .orElse(RETRY));
-    } catch (WalletException e) {
-      // A conflict means that the app stored the seller's decline just before it was killed.
-      if (e.getCode() == WalletException.Code.NO_USABLE_ALLOWANCE
-          || e.getCode() == WalletException.Code.REQUEST_CONFLICT) {
-        metrics.incrementCounter(Counter.REFUSED_SALES);
-      } else if (e.getCode() != WalletException.Code.ALREADY_PAID) {
-        throw e;
-      }
-      return Optional.empty();
-    }
-  }
-
-  Turn acceptPayment(PaymentReply reply) {
-    phone.findRelayedDenyList().ifPresent(app.getWallet()::addDenyList);
-    Optional<Acceptance> acceptance = runStep(wallet -> wallet.acceptPayment(reply));
-    if (acceptance.isEmpty()) {
+                    .orElseGet(() -> wallet.requestPayment(encounter.amount(), order)));
+    if (request.isEmpty()) {
       return requestPayment();
     }
-    if (acceptance.get().getStatus().isAccepted() && !isAcceptanceRecorded) {
-      recordAcceptance(acceptance.get().payment());
+    phone.findRelayedDenyList().ifPresent(app.getWallet()::addDenyList);
+    restartRadio().getRadio().startSelling(SaleTerms.forRequest(request.get()), this);
+    return new Turn(Kind.REQUEST, List.of(request.get().encode()));
+  }
+
+  Turn answerBuyer(List<byte[]> frames) {
+    Optional<Turn> answer = exchangeFrames(frames);
+    if (answer.isEmpty()) {
+      return requestPayment();
     }
-    return Turn.ofMessage(Kind.ACKNOWLEDGEMENT, acceptance.get().acknowledgement());
+    if (acceptance != null && acceptance.getStatus().isAccepted() && !isAcceptanceRecorded) {
+      recordAcceptance(acceptance.payment());
+    }
+    return answer.get();
+  }
+
+  /** Scans the seller's code. Returns the payer's first turn, or nothing if the sale is over. */
+  Optional<Turn> startPurchase(byte[] code) {
+    restartRadio()
+        .getRadio()
+        .startPurchase(PeerMessage.decode(code), Radio.DEFAULT_PURCHASE_TIMEOUT, this);
+    return answerSeller(List.of());
   }
 
   /** Returns the payer's answer, or nothing if the sale is over. */
-  Optional<Turn> confirmPayment(Acknowledgement acknowledgement) {
-    Optional<PaymentRecord> record = runStep(wallet -> wallet.confirmPayment(acknowledgement));
-    if (record.isEmpty()) {
+  Optional<Turn> answerSeller(List<byte[]> frames) {
+    Optional<Turn> answer = exchangeFrames(frames);
+    if (answer.isEmpty()) {
       return Optional.of(RETRY);
     }
-    if (record.get().state().isPending()) {
-      phone.addOwnPacket(record.get().packet());
-    } else {
-      metrics.incrementCounter(Counter.REFUSED_SALES);
-      phone.synchronizeOwnPackets();
+    if (result == null) {
+      return answer;
     }
+    recordPurchase(result);
     return Optional.empty();
+  }
+
+  @Override
+  public void onPayment(Acceptance newAcceptance, SaleResult saleResult) {
+    acceptance = newAcceptance;
+  }
+
+  @Override
+  public void onOffer(Offer offer) {
+    offer.confirm();
+  }
+
+  @Override
+  public void onResult(PurchaseResult newResult) {
+    result = newResult;
+  }
+
+  private EncounterRadio restartRadio() {
+    acceptance = null;
+    result = null;
+    radio = new EncounterRadio(phone, app.getWallet(), encounter);
+    return radio;
+  }
+
+  private Optional<Turn> exchangeFrames(List<byte[]> frames) {
+    return runStep(wallet -> requireNonNull(radio).exchangeFrames(frames, Integer.MAX_VALUE))
+        .map(answer -> new Turn(Kind.SALE_FRAMES, answer));
+  }
+
+  private void recordPurchase(PurchaseResult finished) {
+    switch (finished.status()) {
+      case PAID, EARLIER_PAYMENT_CONFIRMED, DECLINED -> {
+        PaymentRecord payment = requireNonNull(finished.payment());
+        if (payment.state().isPending()) {
+          phone.addOwnPacket(payment.packet());
+        } else {
+          metrics.incrementCounter(Counter.REFUSED_SALES);
+          phone.synchronizeOwnPackets();
+        }
+      }
+      default -> {
+        WalletException.Code code =
+            finished.cause() instanceof WalletException refusal ? refusal.getCode() : null;
+        // A conflict means that the app stored the seller's decline just before it was killed.
+        if (code == WalletException.Code.NO_USABLE_ALLOWANCE
+            || code == WalletException.Code.REQUEST_CONFLICT) {
+          metrics.incrementCounter(Counter.REFUSED_SALES);
+        } else if (code != WalletException.Code.ALREADY_PAID) {
+          throw new IllegalStateException(
+              "sale " + encounter.id() + " ended as " + finished.status(), finished.cause());
+        }
+      }
+    }
   }
 
   private void recordAcceptance(Payment payment) {

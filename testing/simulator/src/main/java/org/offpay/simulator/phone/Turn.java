@@ -3,31 +3,26 @@ package org.offpay.simulator.phone;
 import java.util.List;
 import org.offpay.protocol.encoding.ByteReader;
 import org.offpay.protocol.encoding.ByteWriter;
-import org.offpay.protocol.peer.PeerMessage;
 import org.offpay.relay.link.Fragmenter;
 
 /** Everything that one phone of an encounter sends before it listens again. */
 public record Turn(Kind kind, List<byte[]> frames) {
-  /** The first three have one frame, which is a whole payment message. */
+  /** How the receiver takes the frames. */
   public enum Kind {
+    /** One frame with the seller's request, which is a QR code and not on the air. */
     REQUEST(1),
-    REPLY(2),
-    ACKNOWLEDGEMENT(3),
     /** The payer's app was killed, and the seller shows her request again. */
-    RETRY(4),
-    RELAY_FRAMES(5),
+    RETRY(2),
+    SALE_FRAMES(3),
+    RELAY_FRAMES(4),
     /** The only kind that gets no answer. */
-    FINAL_RELAY_FRAMES(6);
+    FINAL_RELAY_FRAMES(5);
 
     private final int code;
 
     Kind(int code) {
       this.code = code;
     }
-  }
-
-  static Turn ofMessage(Kind kind, PeerMessage message) {
-    return new Turn(kind, List.of(message.encode()));
   }
 
   public static Turn decode(byte[] encoded) {
@@ -50,20 +45,10 @@ public record Turn(Kind kind, List<byte[]> frames) {
     return kind == Kind.FINAL_RELAY_FRAMES;
   }
 
-  <T extends PeerMessage> T decodeMessage(Class<T> type) {
-    return ByteReader.parseMessage("payment message", frames.get(0), PeerMessage::readFrom)
-        .requireType(type);
-  }
-
-  /** Returns the bytes on a link with {@code mtu}, frame overhead included. */
-  int countRadioBytes(int mtu) {
-    int payloadLength = mtu - Fragmenter.FRAME_OVERHEAD;
-    int byteCount = 0;
-    for (byte[] frame : frames) {
-      byteCount +=
-          frame.length
-              + (frame.length + payloadLength - 1) / payloadLength * Fragmenter.FRAME_OVERHEAD;
-    }
-    return byteCount;
+  /** Returns the bytes on the air, with the attribute protocol's headers. */
+  int countRadioBytes() {
+    return kind == Kind.REQUEST
+        ? 0
+        : frames.stream().mapToInt(frame -> frame.length + Fragmenter.FRAME_OVERHEAD).sum();
   }
 }
