@@ -20,6 +20,10 @@ import org.rocksdb.RocksDB;
 public final class DatabaseEnvironment implements AutoCloseable {
   private static final long DEFAULT_BLOCK_CACHE_BYTES = 256L << 20;
   private static final int BLOOM_BITS_PER_KEY = 10;
+  private static final int ROW_PARTITION_BYTES = 32 << 10;
+
+  /** Few cache shards, so that each can hold the unpartitioned filters of earlier releases. */
+  private static final int CACHE_SHARD_BITS = 2;
 
   /**
    * Merges sorted runs of similar size as soon as there are four. By default they would wait for a
@@ -63,7 +67,7 @@ public final class DatabaseEnvironment implements AutoCloseable {
   }
 
   public DatabaseEnvironment(long blockCacheBytes) {
-    blockCache = new LRUCache(blockCacheBytes);
+    blockCache = new LRUCache(blockCacheBytes, CACHE_SHARD_BITS);
     for (ColumnFamily table : ColumnFamily.values()) {
       tableOptions.put(table, createTableOptions(table));
     }
@@ -82,13 +86,14 @@ public final class DatabaseEnvironment implements AutoCloseable {
     if (table != ColumnFamily.POSTINGS) {
       format.setFilterPolicy(bloomFilter);
     }
-    // The archive indexes grow with every payment, so their filters are paged through the cache.
-    // Those of the rows stay resident, because a registration looks up several absent keys.
-    if (table != ColumnFamily.ROWS) {
-      format
-          .setCacheIndexAndFilterBlocks(true)
-          .setIndexType(IndexType.kTwoLevelIndexSearch)
-          .setPartitionFilters(true);
+    // Filters and indexes grow with the data, so they are paged through the cache.
+    format
+        .setCacheIndexAndFilterBlocks(true)
+        .setIndexType(IndexType.kTwoLevelIndexSearch)
+        .setPartitionFilters(true);
+    if (table == ColumnFamily.ROWS) {
+      // A deposit or a registration looks up absent keys in every sorted run.
+      format.setMetadataBlockSize(ROW_PARTITION_BYTES);
     }
     // The Java API has no setter for max_read_amp.
     Properties properties = new Properties();
@@ -103,6 +108,10 @@ public final class DatabaseEnvironment implements AutoCloseable {
         // Tiered compaction rewrites a row fewer times than leveled compaction.
         .setCompactionStyle(CompactionStyle.UNIVERSAL)
         .setLevel0FileNumCompactionTrigger(MIN_MERGE_WIDTH)
+        // By default, universal compaction rewrites every file after 30 days, at full speed. That
+        // gains nothing without a compaction filter, and the scrubber verifies old files.
+        .setPeriodicCompactionSeconds(0)
+        .setTtl(0)
         .setCompressionType(
             table == ColumnFamily.ROWS
                 ? CompressionType.LZ4_COMPRESSION

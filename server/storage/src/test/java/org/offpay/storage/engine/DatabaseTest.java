@@ -3,11 +3,34 @@ package org.offpay.storage.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class DatabaseTest {
+  @Test
+  void open_anyColumnFamily_boundsItsMemoryAndNeverCompactsByAge(@TempDir Path directory)
+      throws IOException {
+    try (DatabaseEnvironment environment = new DatabaseEnvironment()) {
+      new Database(environment, directory, new StoreHealth()).close();
+    }
+
+    try (Stream<Path> files = Files.list(directory)) {
+      Path optionsFile =
+          files.filter(file -> file.toString().contains("OPTIONS-")).findAny().orElseThrow();
+      assertThat(Files.readAllLines(optionsFile))
+          .map(String::strip)
+          .filteredOn(
+              line ->
+                  line.matches(
+                      "(periodic_compaction_seconds|ttl|cache_index_and_filter_blocks)=.*"))
+          .containsOnly(
+              "periodic_compaction_seconds=0", "ttl=0", "cache_index_and_filter_blocks=true");
+    }
+  }
+
   @Test
   void pinRows_firstRowsAreDeletedAndCompacted_stillReturnsThem(@TempDir Path directory)
       throws IOException {
