@@ -16,8 +16,8 @@ public record StoreLimits(
   /** An index generation holds the payments of a whole Raft snapshot interval. */
   public static final StoreLimits DEFAULT = new StoreLimits(24 << 20, 1_200_000, 4096, 64 << 20);
 
-  /** The heap that a replica with the default limits gets. */
-  private static final long DEFAULT_REPLICA_HEAP_BYTES = 128 << 20;
+  /** The heap for a replica with the default limits, whose disk may be four generations behind. */
+  private static final long DEFAULT_REPLICA_HEAP_BYTES = 256 << 20;
 
   /** A replica also needs heap that no limit here reduces. */
   private static final long MIN_REPLICA_HEAP_BYTES = 8 << 20;

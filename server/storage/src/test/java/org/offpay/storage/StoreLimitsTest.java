@@ -9,9 +9,9 @@ class StoreLimitsTest {
   private static final long HEAP_BYTES = 2560L << 20;
 
   @Test
-  void fitToHeap_moreReplicas_shareTheMemoryOfTwenty() {
-    assertThat(StoreLimits.fitToHeap(0, 20, HEAP_BYTES)).isEqualTo(StoreLimits.DEFAULT);
-    assertThat(StoreLimits.fitToHeap(0, 160, HEAP_BYTES))
+  void fitToHeap_moreReplicas_shareTheMemoryOfTen() {
+    assertThat(StoreLimits.fitToHeap(0, 10, HEAP_BYTES)).isEqualTo(StoreLimits.DEFAULT);
+    assertThat(StoreLimits.fitToHeap(0, 80, HEAP_BYTES))
         .isEqualTo(new StoreLimits(3 << 20, 150_000, 512, 64 << 20));
   }
 

@@ -8,6 +8,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.offpay.io.CorruptStorageException;
 import org.offpay.io.FileIo;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompactionStyle;
@@ -36,7 +38,11 @@ public final class CheckpointVerifier {
 
   /** Reads every block of {@code file}. */
   public static void verifyTableFile(Path file) throws CorruptStorageException {
-    try (Options options = new Options();
+    // Only a reader with a filter policy reads the partitions of a filter, as it opens the file.
+    try (BloomFilter filter = new BloomFilter();
+        Options options =
+            new Options()
+                .setTableFormatConfig(new BlockBasedTableConfig().setFilterPolicy(filter));
         SstFileReader reader = new SstFileReader(options)) {
       reader.open(file.toString());
       reader.verifyChecksum();
