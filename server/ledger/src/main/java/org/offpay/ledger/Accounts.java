@@ -55,12 +55,12 @@ final class Accounts {
         Table.ACCOUNT.createKey(),
         Table.ACCOUNT.createEndKey(),
         (key, value) -> {
-          int address = tryAddRecord(Table.getField(key, 0));
-          if (address != NO_ADDRESS) {
-            writeRecord(address, AccountCodec.decode(value));
+          if (acceptsRecord()) {
+            writeRecord(table.appendRecord(Table.getField(key, 0)), AccountCodec.decode(value));
           }
           return isComplete;
         });
+    table.finishLoad();
   }
 
   Account get(long wallet) {
@@ -74,8 +74,8 @@ final class Accounts {
 
   void put(long wallet, Account account) {
     int address = table.findFirst(wallet);
-    if (address == NO_ADDRESS) {
-      address = tryAddRecord(wallet);
+    if (address == NO_ADDRESS && acceptsRecord()) {
+      address = table.addRecord(wallet);
     }
     if (address == NO_ADDRESS) {
       rows.put(Table.ACCOUNT.createKey(wallet), AccountCodec.encode(account));
@@ -132,9 +132,9 @@ final class Accounts {
     return table;
   }
 
-  private int tryAddRecord(long wallet) {
+  private boolean acceptsRecord() {
     isComplete = isComplete && memory.getFreeBytes() > 0;
-    return isComplete ? table.addRecord(wallet) : NO_ADDRESS;
+    return isComplete;
   }
 
   private Account readRecord(int address) {

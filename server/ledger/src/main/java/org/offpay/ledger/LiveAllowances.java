@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.locks.StampedLock;
+import java.util.function.ToIntBiFunction;
 import org.jspecify.annotations.Nullable;
 import org.offpay.ledger.api.AllowanceTerms;
 import org.offpay.ledger.api.Cbor;
@@ -47,7 +48,10 @@ final class LiveAllowances {
     Rows.forEach(
         rows,
         Table.LIVE_ALLOWANCE,
-        (key, value) -> insertRow(Cbor.decode(value, AllowanceTermsRow.class).terms()));
+        (key, value) ->
+            insertRow(
+                Cbor.decode(value, AllowanceTermsRow.class).terms(), RecordTable::appendRecord));
+    listTables().forEach(RecordTable::finishLoad);
     long[] usageCount = {0};
     Rows.forEach(
         rows,
@@ -122,7 +126,7 @@ final class LiveAllowances {
   AllowanceRow add(AllowanceTerms terms) {
     long stamp = structureLock.writeLock();
     try {
-      AllowanceRow row = insertRow(terms);
+      AllowanceRow row = insertRow(terms, RecordTable::addRecord);
       markDirty(row);
       return row;
     } finally {
@@ -162,9 +166,10 @@ final class LiveAllowances {
     }
   }
 
-  private AllowanceRow insertRow(AllowanceTerms terms) {
+  private AllowanceRow insertRow(
+      AllowanceTerms terms, ToIntBiFunction<RecordTable, Long> insertion) {
     RecordTable table = tables[selectTable(terms.serialCount())];
-    int address = table.addRecord(terms.wallet().value());
+    int address = insertion.applyAsInt(table, terms.wallet().value());
     return AllowanceRow.create(terms, table.getPage(address), table.getOffset(address), address);
   }
 

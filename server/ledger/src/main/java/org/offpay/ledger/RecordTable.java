@@ -34,7 +34,7 @@ final class RecordTable {
   static final int HEADER_BYTES = 13;
 
   /** Bounds how long a flush holds the ledger's lock. */
-  static final int MAX_DIRTY_COUNT = 1 << 17;
+  static final int MAX_DIRTY_COUNT = 1 << 16;
 
   private static final int CACHE_LINE_BYTES = 64;
   private static final int MAX_PREFETCH_BYTES = 3 * CACHE_LINE_BYTES;
@@ -107,6 +107,13 @@ final class RecordTable {
     while (bucketCount < (count + 1L) * BUCKETS_PER_RECORD) {
       addBucket();
     }
+    int address = appendRecord(wallet);
+    linkRecord(address);
+    return address;
+  }
+
+  /** Like {@link #addRecord}, for a load: no lookup is allowed until {@link #finishLoad}. */
+  int appendRecord(long wallet) {
     if (count % slotsPerPage == 0) {
       recordPages.addPage();
     }
@@ -117,10 +124,20 @@ final class RecordTable {
       page.putLong(offset + fieldOffset, 0);
     }
     page.putLong(offset + WALLET_OFFSET, wallet);
-    int bucket = selectBucket(wallet);
-    setNext(address, getHead(bucket));
-    setHead(bucket, address);
     return address;
+  }
+
+  /** Indexes the appended records of a new table in one pass, without splitting buckets. */
+  void finishLoad() {
+    for (; bucketCount < count * BUCKETS_PER_RECORD; bucketCount++) {
+      if (bucketCount % BUCKETS_PER_PAGE == 0) {
+        bucketPages.addPage();
+      }
+      setHead(bucketCount, NO_ADDRESS);
+    }
+    for (int index = 0; index < count; index++) {
+      linkRecord(toAddress(index));
+    }
   }
 
   /** Removes a record without writing it. */
@@ -209,6 +226,12 @@ final class RecordTable {
     count = 0;
     recordPages.removeAllPages();
     bucketPages.removeAllPages();
+  }
+
+  private void linkRecord(int address) {
+    int bucket = selectBucket(getWallet(address));
+    setNext(address, getHead(bucket));
+    setHead(bucket, address);
   }
 
   private void requireOpen() {

@@ -52,6 +52,8 @@ public final class DatabaseEnvironment implements AutoCloseable {
           .setCreateIfMissing(true)
           .setCreateMissingColumnFamilies(true)
           .setMaxOpenFiles(512)
+          // One for flushes and two for compactions, so that small merges pass a large one.
+          .setMaxBackgroundJobs(3)
           // Every checkpoint copies the manifest.
           .setMaxManifestFileSize(1 << 20)
           .setBytesPerSync(4 << 20)
@@ -112,6 +114,12 @@ public final class DatabaseEnvironment implements AutoCloseable {
         // gains nothing without a compaction filter, and the scrubber verifies old files.
         .setPeriodicCompactionSeconds(0)
         .setTtl(0)
+        // A checkpoint waits while RocksDB would stall writes, and the apply thread waits behind
+        // it. Merging the largest runs takes minutes, so a backlog must only slow reads.
+        .setLevel0SlowdownWritesTrigger(Integer.MAX_VALUE)
+        .setLevel0StopWritesTrigger(Integer.MAX_VALUE)
+        .setSoftPendingCompactionBytesLimit(0)
+        .setHardPendingCompactionBytesLimit(0)
         .setCompressionType(
             table == ColumnFamily.ROWS
                 ? CompressionType.LZ4_COMPRESSION
