@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 from hashlib import sha256
 from typing import Any, NamedTuple
 
-from cluster import GATEWAYS, Cluster, get_port
+from cluster import GATEWAYS, ServerProcesses, get_port
 from protocol import OUTCOMES, BankKeys, WalletKey, encode_upload, parse_upload_response
 
 ATTEMPT_TIMEOUT_S = 4
@@ -52,11 +52,11 @@ def generate_attempts(description: object) -> Iterator[int]:
 
 
 class Client:
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(self, cluster: ServerProcesses) -> None:
         self._host = cluster.host
         authority_file = cluster.directory / "operator/tls-ca.pem"
-        self._contexts = [ssl.create_default_context(cafile=authority_file) for _ in range(2)]
-        self._contexts[1].load_cert_chain(cluster.directory / "operator/tls-identity.pem")
+        self.contexts = [ssl.create_default_context(cafile=authority_file) for _ in range(2)]
+        self.contexts[1].load_cert_chain(cluster.directory / "operator/tls-identity.pem")
         self._idle_connections: dict[int, deque[http.client.HTTPSConnection]] = defaultdict(deque)
         self._verified_verdicts: set[bytes] = set()
         self.keys = BankKeys(self._fetch_key_set())
@@ -67,8 +67,17 @@ class Client:
     def refresh_keys(self) -> None:
         self.keys.add_key_set(self._fetch_key_set())
 
+    def close_connections(self) -> None:
+        self._idle_connections.clear()
+
     def _send_bytes(
-        self, gateway: int, method: str, target: str, body: bytes, headers: dict[str, str]
+        self,
+        gateway: int,
+        method: str,
+        target: str,
+        body: bytes,
+        headers: dict[str, str],
+        timeout_s: float = ATTEMPT_TIMEOUT_S,
     ) -> tuple[int, bytes]:
         listener_index = int(target.startswith("/v1/bank/"))
         host, public_port = self.get_address(gateway)
@@ -77,9 +86,11 @@ class Client:
             connection = self._idle_connections[port].pop()
         except IndexError:
             connection = http.client.HTTPSConnection(
-                host, port, timeout=ATTEMPT_TIMEOUT_S, context=self._contexts[listener_index]
+                host, port, timeout=timeout_s, context=self.contexts[listener_index]
             )
         try:
+            if connection.sock:
+                connection.sock.settimeout(timeout_s)
             connection.request(method, target, body, headers)
             response = connection.getresponse()
             content = response.read()
@@ -90,7 +101,9 @@ class Client:
         self._idle_connections[port].append(connection)
         return response.status, content
 
-    def send_request(self, gateway: int, request: Request) -> tuple[int, Any]:
+    def send_request(
+        self, gateway: int, request: Request, timeout_s: float = ATTEMPT_TIMEOUT_S
+    ) -> tuple[int, Any]:
         """Makes one attempt, and returns its status and JSON body."""
         method, target, fields, signer, sequence = request
         body = b"" if fields is None else json.dumps(fields).encode()
@@ -99,7 +112,7 @@ class Client:
             headers["Authorization"] = self.keys.sign_request(
                 signer.key, signer.wallet_id, sequence, method, target, body
             )
-        status, content = self._send_bytes(gateway, method, target, body, headers)
+        status, content = self._send_bytes(gateway, method, target, body, headers, timeout_s)
         return status, json.loads(content or b"{}")
 
     def retry_request(self, request: Request) -> tuple[int, Any]:

@@ -11,7 +11,7 @@ import shutil
 import signal
 import subprocess
 import time
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterator, Sequence
 from pathlib import Path
 
 from proxies import Link, Mode, Proxies
@@ -26,12 +26,17 @@ COMMAND_TIMEOUT_S = 300
 FAKETIME_PATTERN = "*/faketime/libfaketimeMT.so.1"
 
 
-def wait_until(predicate: Callable[[], object], description: str, timeout_s: float = 180) -> None:
+def wait_until(
+    predicate: Callable[[], object],
+    description: str,
+    timeout_s: float = 180,
+    interval_s: float = 0.25,
+) -> None:
     deadline = time.monotonic() + timeout_s
     while not predicate():
         if time.monotonic() > deadline:
             raise TimeoutError(f"expected within {timeout_s} s: {description}")
-        time.sleep(0.25)
+        time.sleep(interval_s)
 
 
 def get_port(server: str) -> int:
@@ -46,19 +51,127 @@ def get_monitoring_port(server: str) -> int:
     return get_port(server) + (2 if server in GATEWAYS else 1)
 
 
-class Cluster:
-    """Commands and newly started servers use the current value of distribution.
+class ServerProcesses:
+    """Runs the commands and servers of one cluster directory, whatever its layout.
+
+    Commands and newly started servers use the current value of distribution.
+    """
+
+    def __init__(self, distribution: Path, directory: Path, host: str) -> None:
+        self.distribution = distribution
+        self.directory = directory
+        self.host = host
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self.environment = {
+            **os.environ,
+            "OFFPAY_CLUSTER": str(directory),
+            "OFFPAY_JAVA_OPTS": JAVA_OPTIONS,
+            "XDG_STATE_HOME": str(directory.parent / "state"),
+        }
+
+    def try_command(
+        self, *arguments: object, timeout_s: float = COMMAND_TIMEOUT_S
+    ) -> subprocess.CompletedProcess[str]:
+        result = subprocess.run(
+            [str(self.distribution / "bin/offpay"), *map(str, arguments)],
+            env=self.environment,
+            stdin=subprocess.DEVNULL,
+            capture_output=True,
+            text=True,
+            timeout=timeout_s,
+        )
+        with (self.directory.parent / "commands.log").open("a") as log:
+            log.write(f"{time.strftime('%X')} {format_result(result)}\n")
+        return result
+
+    def start_process(
+        self,
+        name: str,
+        *arguments: object,
+        java_option: str = "",
+        extra_environment: dict[str, str] | None = None,
+    ) -> None:
+        environment = {**self.environment, "OFFPAY_JAVA_OPTS": f"{JAVA_OPTIONS} {java_option}"}
+        environment |= extra_environment or {}
+        environment |= self._create_fault_environment(name)
+        with (self.directory / f"{name}.log").open("a") as log:
+            self.processes[name] = subprocess.Popen(
+                [str(self.distribution / "bin/offpay"), *map(str, arguments)],
+                env=environment,
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+            )
+
+    def stop_process(self, name: str, signal_number: int) -> None:
+        self.stop_processes([name], signal_number)
+
+    def stop_processes(self, names: list[str], signal_number: int) -> None:
+        for name in names:
+            process = self.processes[name]
+            if process.poll() is not None:
+                raise RuntimeError(f"{name} had exited by itself with status {process.returncode}")
+            process.send_signal(signal_number)
+        for name in names:
+            wait_for_exit(self.processes[name])
+
+    def _create_fault_environment(self, name: str) -> dict[str, str]:
+        return {}
+
+    def route_links(self, servers: Sequence[str], links: list[Link]) -> None:
+        """Makes each server reach the nodes through the proxies of its links."""
+        for index, server in enumerate(servers):
+            config_file = self.directory / server / f"{server.split('-')[0]}.json"
+            config = json.loads(config_file.read_text())
+            config["peer_addresses"] = {
+                link.node_index: f"{self.host}:{link.proxy_port}"
+                for link in links
+                if link.client_index == index
+            }
+            config_file.write_text(json.dumps(config))
+
+    def get_monitoring_port(self, server: str) -> int:
+        return get_monitoring_port(server)
+
+    def fetch_monitoring_page(self, server: str, path: str) -> str | None:
+        """Returns None unless the server answers with status 200."""
+        token = (self.directory / "monitoring-tokens/metrics").read_text().strip()
+        connection = http.client.HTTPConnection(
+            self.host, self.get_monitoring_port(server), timeout=2
+        )
+        with (
+            contextlib.closing(connection),
+            contextlib.suppress(OSError, http.client.HTTPException),
+        ):
+            connection.request("GET", path, headers={"Authorization": f"Bearer {token}"})
+            response = connection.getresponse()
+            if response.status == 200:
+                return response.read().decode()
+        return None
+
+    def get_recovery_directory(self) -> Path:
+        cluster_id = json.loads((self.directory / "cluster.json").read_text())["cluster_id"]
+        return Path(f"/dev/shm/offpay-{getpass.getuser()}/{cluster_id}")
+
+    def close(self) -> None:
+        for process in self.processes.values():
+            process.kill()
+            wait_for_exit(process)
+        with contextlib.suppress(FileNotFoundError):
+            shutil.rmtree(self.get_recovery_directory())
+
+
+class Cluster(ServerProcesses):
+    """Three nodes and three gateways, whose links pass through proxies.
 
     set_sync_delay and set_clock_offset need has_fault_hooks.
     """
 
     def __init__(self, distribution: Path, directory: Path, has_fault_hooks: bool = False) -> None:
-        self._has_fault_hooks = has_fault_hooks
-        self.distribution = distribution
-        self.directory = directory
         # With its own loopback address, no other cluster takes the port of a stopped server.
-        self.host = "127." + ".".join(str(random.randint(1, 254)) for _ in range(3))
-        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        host = "127." + ".".join(str(random.randint(1, 254)) for _ in range(3))
+        super().__init__(distribution, directory, host)
+        self._has_fault_hooks = has_fault_hooks
         self._links = [
             Link(
                 client_index,
@@ -72,12 +185,6 @@ class Cluster:
             if client != node
         ]
         self._proxies = Proxies(self.host, self._links, len(SERVERS))
-        self._environment = {
-            **os.environ,
-            "OFFPAY_CLUSTER": str(directory),
-            "OFFPAY_JAVA_OPTS": JAVA_OPTIONS,
-            "XDG_STATE_HOME": str(directory.parent / "state"),
-        }
 
     def create_servers(self, *command: object) -> None:
         self.write_directories(*command)
@@ -93,15 +200,7 @@ class Cluster:
             for name in GATEWAYS
         ]
         output = self.run_command(*command, "--directory", self.directory, *options)
-        for index, server in enumerate(SERVERS):
-            config_file = self.directory / server / f"{server.split('-')[0]}.json"
-            config = json.loads(config_file.read_text())
-            config["peer_addresses"] = {
-                link.node_index: f"{self.host}:{link.proxy_port}"
-                for link in self._links
-                if link.client_index == index
-            }
-            config_file.write_text(json.dumps(config))
+        self.route_links(SERVERS, self._links)
         return output
 
     def start_servers(self) -> None:
@@ -121,19 +220,6 @@ class Cluster:
 
     def wait_until_healthy(self) -> None:
         self.run_command("status", "--wait", 180)
-
-    def try_command(self, *arguments: object) -> subprocess.CompletedProcess[str]:
-        result = subprocess.run(
-            [str(self.distribution / "bin/offpay"), *map(str, arguments)],
-            env=self._environment,
-            stdin=subprocess.DEVNULL,
-            capture_output=True,
-            text=True,
-            timeout=COMMAND_TIMEOUT_S,
-        )
-        with (self.directory.parent / "commands.log").open("a") as log:
-            log.write(f"{time.strftime('%X')} {format_result(result)}\n")
-        return result
 
     def run_command(self, *arguments: object) -> str:
         result = self.try_command(*arguments)
@@ -168,7 +254,9 @@ class Cluster:
         temporary_file.write_text(f"{offset_s:+}\n")
         temporary_file.replace(self.directory / f"{name}.clock")
 
-    def _create_clock_environment(self, name: str) -> dict[str, str]:
+    def _create_fault_environment(self, name: str) -> dict[str, str]:
+        if not self._has_fault_hooks:
+            return {}
         if not (library := next(Path("/usr/lib").glob(FAKETIME_PATTERN), None)):
             raise RuntimeError(f"/usr/lib has no {FAKETIME_PATTERN}: install libfaketime")
         if not (clock_file := self.directory / f"{name}.clock").exists():
@@ -181,38 +269,6 @@ class Cluster:
             "FAKETIME_FORCE_MONOTONIC_FIX": "0",
             "NO_FAKE_STAT": "1",
         }
-
-    def start_process(
-        self,
-        name: str,
-        *arguments: object,
-        java_option: str = "",
-        extra_environment: dict[str, str] | None = None,
-    ) -> None:
-        environment = {**self._environment, "OFFPAY_JAVA_OPTS": f"{JAVA_OPTIONS} {java_option}"}
-        environment |= extra_environment or {}
-        if self._has_fault_hooks:
-            environment |= self._create_clock_environment(name)
-        with (self.directory / f"{name}.log").open("a") as log:
-            self.processes[name] = subprocess.Popen(
-                [str(self.distribution / "bin/offpay"), *map(str, arguments)],
-                env=environment,
-                stdin=subprocess.DEVNULL,
-                stdout=log,
-                stderr=log,
-            )
-
-    def stop_process(self, name: str, signal_number: int) -> None:
-        self.stop_processes([name], signal_number)
-
-    def stop_processes(self, names: list[str], signal_number: int) -> None:
-        for name in names:
-            process = self.processes[name]
-            if process.poll() is not None:
-                raise RuntimeError(f"{name} had exited by itself with status {process.returncode}")
-            process.send_signal(signal_number)
-        for name in names:
-            wait_for_exit(self.processes[name])
 
     @contextlib.contextmanager
     def pause_server(self, server: str) -> Iterator[None]:
@@ -237,20 +293,6 @@ class Cluster:
         time.sleep(1)
         self.set_isolated(server, False)
 
-    def fetch_monitoring_page(self, server: str, path: str) -> str | None:
-        """Returns None unless the server answers with status 200."""
-        token = (self.directory / "monitoring-tokens/metrics").read_text().strip()
-        connection = http.client.HTTPConnection(self.host, get_monitoring_port(server), timeout=2)
-        with (
-            contextlib.closing(connection),
-            contextlib.suppress(OSError, http.client.HTTPException),
-        ):
-            connection.request("GET", path, headers={"Authorization": f"Bearer {token}"})
-            response = connection.getresponse()
-            if response.status == 200:
-                return response.read().decode()
-        return None
-
     def is_ready(self, server: str) -> bool:
         return self.fetch_monitoring_page(server, "/ready") is not None
 
@@ -258,13 +300,8 @@ class Cluster:
         wait_until(lambda: self.is_ready(server), f"{server} is ready")
 
     def close(self) -> None:
-        for process in self.processes.values():
-            process.kill()
-            wait_for_exit(process)
+        super().close()
         self._proxies.close()
-        with contextlib.suppress(FileNotFoundError):
-            cluster_id = json.loads((self.directory / "cluster.json").read_text())["cluster_id"]
-            shutil.rmtree(f"/dev/shm/offpay-{getpass.getuser()}/{cluster_id}")
 
 
 def wait_for_exit(process: subprocess.Popen[bytes]) -> None:

@@ -90,7 +90,7 @@ class BankKeys:
     def __init__(self, key_set: bytes) -> None:
         self._root_key = ed25519.Ed25519PublicKey.from_public_bytes(key_set[1:33])
         self._bank_id = sha256(key_set[1:33]).digest()[:16]
-        self._keys: dict[tuple[int, int], bytes] = {}
+        self.public_keys: dict[tuple[int, int], bytes] = {}
         self.add_key_set(key_set)
 
     def bind_message(self, label: str, body: bytes) -> bytes:
@@ -101,14 +101,14 @@ class BankKeys:
             body, signature = struct.unpack_from("52s64s", key_set, 35 + CERTIFICATE_BYTES * index)
             self._root_key.verify(signature, self.bind_message("key-certificate", body))
             purpose, key_id, key = struct.unpack_from(">xBH32s", body)
-            if self._keys.setdefault((purpose, key_id), key) != key:
+            if self.public_keys.setdefault((purpose, key_id), key) != key:
                 raise ValueError(f"key_id {key_id} of purpose {purpose} names two keys")
 
     def has_signing_key(self, verdict: bytes) -> bool:
-        return (SIGNING, int.from_bytes(verdict[43:45], "big")) in self._keys
+        return (SIGNING, int.from_bytes(verdict[43:45], "big")) in self.public_keys
 
     def verify_verdict(self, verdict: bytes) -> None:
-        key = self._keys[SIGNING, int.from_bytes(verdict[43:45], "big")]
+        key = self.public_keys[SIGNING, int.from_bytes(verdict[43:45], "big")]
         message = self.bind_message("verdict", verdict[:45])
         ed25519.Ed25519PublicKey.from_public_bytes(key).verify(verdict[45:], message)
 
@@ -141,10 +141,12 @@ class BankKeys:
         return "Offpay " + token.decode().rstrip("=")
 
     def seal_with_hpke(self, signed_payment: bytes) -> bytes:
-        key_id = max(key_id for purpose, key_id in list(self._keys) if purpose == SEALING)
+        key_id = max(key_id for purpose, key_id in list(self.public_keys) if purpose == SEALING)
         header = encode_header(key_id, signed_payment)
         info = self.bind_message("packet", b"")
-        return header + encrypt_hpke(self._keys[SEALING, key_id], info, header, signed_payment)
+        return header + encrypt_hpke(
+            self.public_keys[SEALING, key_id], info, header, signed_payment
+        )
 
 
 def encrypt_hpke(recipient_key: bytes, info: bytes, aad: bytes, plaintext: bytes) -> bytes:

@@ -35,8 +35,10 @@ class Link(NamedTuple):
 class Proxies:
     """Runs in its own process, so that the load's threads do not delay Raft heartbeats."""
 
-    def __init__(self, host: str, links: list[Link], server_count: int) -> None:
-        context = multiprocessing.get_context("spawn")
+    def __init__(
+        self, host: str, links: list[Link], server_count: int, start_method: str = "spawn"
+    ) -> None:
+        context: Any = multiprocessing.get_context(start_method)
         self._modes = context.RawArray("b", server_count)
         self._cuts = [context.RawArray("b", server_count) for _ in range(server_count)]
         self._process = context.Process(
@@ -49,7 +51,10 @@ class Proxies:
 
     def set_cut(self, sender_index: int, receiver_index: int, is_cut: bool) -> None:
         """Stalls the bytes of one direction, whichever server opened the connection."""
-        self._cuts[sender_index][receiver_index] = is_cut
+        self.set_link_mode(sender_index, receiver_index, Mode.STALL if is_cut else Mode.FORWARD)
+
+    def set_link_mode(self, sender_index: int, receiver_index: int, mode: Mode) -> None:
+        self._cuts[sender_index][receiver_index] = mode
 
     def close(self) -> None:
         self._process.kill()
@@ -59,8 +64,8 @@ class Proxies:
 def run_proxies(host: str, links: list[Link], modes: Any, cuts: Any) -> None:
     def get_mode(link: Link, sender_index: int) -> Mode:
         mode = Mode(max(modes[link.client_index], modes[link.node_index]))
-        if cuts[sender_index][link.client_index + link.node_index - sender_index]:
-            return max(mode, Mode.STALL)
+        if cut := cuts[sender_index][link.client_index + link.node_index - sender_index]:
+            return max(mode, Mode(cut))
         return Mode.STALL if mode == Mode.STALL_GATEWAY_LINKS and link.is_from_gateway else mode
 
     async def copy_stream(

@@ -5,16 +5,19 @@ A case exits with 1 if it shows its issue, with 0 if not, and with 2 on a set-up
 This program fails only if the README's known issues and the cases differ.
 
 With --regressions, it runs the scripts of fixed bugs instead, and fails unless each passes.
+Those in LOAD_REGRESSIONS run only if they are named.
 """
 
 import argparse
 import contextlib
 import os
+import queue
 import re
 import signal
 import subprocess
 import sys
 import tempfile
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -28,6 +31,7 @@ RESULTS = {
     "regressions": {0: "passed", 1: "FAILED"},
 }
 QUICK_TIMEOUT_SECONDS = 180
+REGRESSION_TIMEOUT_SECONDS = 900
 SLOW_CASES = {
     "stale_cache_reports_ready",
     "old_tool_cannot_register_after_upgrade",
@@ -35,12 +39,18 @@ SLOW_CASES = {
     "full_disk_multiplies_copies",
     "late_receipts_under_overload",
     "paused_server_stays_unresponsive",
-    "unconfirmed_currency_blocks_uploads",
+}
+# These saturate several cores, which would disturb the tests that run beside them.
+LOAD_REGRESSIONS = {
+    "burst_before_deadline_expires",
+    "second_pause_expires_waiting_uploads",
+    "short_pause_expires_waiting_upload",
+    "short_pauses_expire_timely_uploads",
 }
 
 
 def run_case(
-    name: str, executable: Path, base_port: int, timeout_seconds: int | None, group: str = "cases"
+    name: str, executable: Path, base_port: int, timeout_seconds: int | None, group: str
 ) -> str:
     with (
         tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as run_directory,
@@ -53,8 +63,9 @@ def run_case(
                 "BASE_PORT": str(base_port),
                 "RUN_DIRECTORY": run_directory,
                 "XDG_STATE_HOME": run_directory,
-                "PYTHONPATH": str(DIRECTORY),
+                "PYTHONPATH": os.pathsep.join(map(str, (DIRECTORY, ROOT / "tools/history-check"))),
             },
+            cwd=run_directory,
             stdin=subprocess.DEVNULL,
             stdout=log_file,
             stderr=log_file,
@@ -76,13 +87,23 @@ def run_case(
     return RESULTS[group][exit_code] if has_verdict and exit_code in (0, 1) else "SET-UP ERROR"
 
 
-def run_regressions(names: list[str], executable: Path, base_port: int) -> bool:
-    """Runs one script at a time, and returns whether all passed."""
-    results = []
-    for name in names:
-        results.append(run_case(name, executable, base_port, None, "regressions"))
-        print(f"regression {name}: {results[-1]}", flush=True)
-    return set(results) == {"passed"}
+def run_scripts(
+    group: str, names: list[str], timeout_seconds: int | None, arguments: argparse.Namespace
+) -> dict[str, str]:
+    """Returns each script's result."""
+    base_ports: queue.SimpleQueue[int] = queue.SimpleQueue()
+    for index in range(arguments.jobs):
+        base_ports.put(arguments.base_port + index * PORTS_PER_CASE)
+
+    def report_script(name: str) -> str:
+        base_port, start = base_ports.get(), time.monotonic()
+        result = run_case(name, arguments.executable, base_port, timeout_seconds, group)
+        base_ports.put(base_port)
+        print(f"{group}/{name}: {result} ({time.monotonic() - start:.0f} s)", flush=True)
+        return result
+
+    with ThreadPoolExecutor(arguments.jobs) as executor:
+        return dict(zip(names, executor.map(report_script, names), strict=True))
 
 
 def main() -> None:
@@ -94,32 +115,35 @@ def main() -> None:
     # The Java tests use ports from 12,000.
     parser.add_argument("--base-port", type=int, default=7_400)
     parser.add_argument(
+        "--jobs",
+        type=int,
+        default=max(1, len(os.sched_getaffinity(0)) // CORES_PER_CASE),
+        help=f"scripts at a time; default: one for each {CORES_PER_CASE} cores",
+    )
+    parser.add_argument(
         "--regressions", action="store_true", help="run the scripts of fixed bugs instead"
     )
     arguments = parser.parse_args()
     LOG_DIRECTORY.mkdir(parents=True, exist_ok=True)
     if arguments.regressions:
-        names = arguments.names or sorted(path.stem for path in DIRECTORY.glob("regressions/*.py"))
-        sys.exit(0 if run_regressions(names, arguments.executable, arguments.base_port) else 1)
+        all_names = {path.stem for path in DIRECTORY.glob("regressions/*.py")}
+        names = arguments.names or sorted(all_names - LOAD_REGRESSIONS)
+        results = run_scripts("regressions", names, REGRESSION_TIMEOUT_SECONDS, arguments)
+        failed_names = [name for name in names if results[name] != "passed"]
+        for name in failed_names:
+            print(f"== {name}\n{(LOG_DIRECTORY / f'{name}.log').read_text()[-4_000:]}")
+        sys.exit(1 if failed_names else 0)
     case_names = {path.stem for path in DIRECTORY.glob("cases/*.py")}
     listed_names = set(re.findall(r"cases/(\w+)\.py\)", (ROOT / "README.md").read_text()))
     if case_names != listed_names:
         sys.exit(f"README.md and the cases differ in {sorted(case_names ^ listed_names)}")
     if unknown_names := set(arguments.names) - case_names:
         parser.error(f"no case is named {sorted(unknown_names)}")
-
-    def report_case(index: int, name: str) -> None:
-        result = "skipped (slow)"
-        if arguments.names or name not in SLOW_CASES:
-            base_port = arguments.base_port + index * PORTS_PER_CASE
-            timeout_seconds = None if arguments.names else QUICK_TIMEOUT_SECONDS
-            result = run_case(name, arguments.executable, base_port, timeout_seconds)
-        print(f"known issue {name}: {result}", flush=True)
-
-    # Skipped cases come last, so that they take no ports.
-    names = arguments.names or sorted(case_names - SLOW_CASES) + sorted(SLOW_CASES)
-    with ThreadPoolExecutor(max(1, len(os.sched_getaffinity(0)) // CORES_PER_CASE)) as executor:
-        list(executor.map(report_case, range(len(names)), names))
+    if arguments.names:
+        run_scripts("cases", arguments.names, None, arguments)
+    else:
+        print(f"Skipped as slow: {', '.join(sorted(SLOW_CASES))}", flush=True)
+        run_scripts("cases", sorted(case_names - SLOW_CASES), QUICK_TIMEOUT_SECONDS, arguments)
 
 
 if __name__ == "__main__":

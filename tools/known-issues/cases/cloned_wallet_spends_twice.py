@@ -6,8 +6,9 @@ import copy
 import os
 import shutil
 
-from support.harness import report_violations
-from support.phone_support import IS_CONTROL, TerminalWallet, start_new_cluster
+from support.clusters import start_new_cluster
+from support.harness import IS_CONTROL, report_violations
+from support.terminal_wallet import TerminalWallet
 
 directory, cluster = start_new_cluster("cloned_wallet_spends_twice")
 payer = TerminalWallet(cluster, "payer", deposit=50, load=50)

@@ -4,14 +4,9 @@ CONTROL=1 boots them with correct clocks.
 
 import time
 
-from support.fault_harness import FaultCluster
-from support.harness import report_violations
-from support.history_support import (
-    IS_CONTROL,
-    assign_boot_id,
-    delete_recovery_records,
-    start_scenario,
-)
+from support.clients import start_scenario
+from support.clusters import FaultCluster, assign_boot_id, delete_recovery_records
+from support.harness import IS_CONTROL, report_violations
 
 cluster, client, create_payments = start_scenario(
     "dates_follow_clocks_that_boot_ahead", 1, FaultCluster

@@ -1,7 +1,8 @@
 """A declined payment settles, and stays with a seller whose phone does not synchronize."""
 
-from support.harness import report_violations
-from support.phone_support import IS_CONTROL, TerminalWallet, start_new_cluster
+from support.clusters import start_new_cluster
+from support.harness import IS_CONTROL, report_violations
+from support.terminal_wallet import TerminalWallet
 
 directory, cluster = start_new_cluster("declined_payment_settles")
 payer, seller = (

@@ -5,13 +5,13 @@ Here the gateway reaches no node. CONTROL=1 keeps the disk.
 
 import shutil
 
-from support.fault_harness import FaultCluster
-from support.harness import report_violations, wait_until
-from support.history_support import IS_CONTROL, start_scenario
+from support.clients import start_scenario
+from support.clusters import FaultCluster
+from support.harness import IS_CONTROL, report_violations, wait_until
 
 cluster, client, create_payments = start_scenario("disk_loss", 1, FaultCluster)
 payment = create_payments()[0]
-initial_balance = client.read_funds(payment.payee)["balance"]
+initial_balance = client.fetch_funds(payment.payee)["balance"]
 cluster.kill_servers(*cluster.nodes)
 outcome = client.upload_payments(1, [payment])[0]
 if outcome != "retry" or not wait_until(
@@ -22,5 +22,5 @@ cluster.kill_servers("gateway-1")
 if not IS_CONTROL:
     shutil.rmtree(cluster.directory / "gateway-1/data")
 cluster.start_cluster()
-is_settled = wait_until(lambda: client.read_funds(payment.payee)["balance"] > initial_balance, 31)
+is_settled = wait_until(lambda: client.fetch_funds(payment.payee)["balance"] > initial_balance, 31)
 report_violations([] if is_settled else ["a delivered payment did not settle within 30 s"])

@@ -9,8 +9,9 @@ import os
 import struct
 import time
 
-from support.gateway_support import IS_CONTROL, SPOOL_FULL, start_test_cluster
-from support.harness import log_message, report_violations, wait_until
+from support.clients import start_test_cluster
+from support.clusters import SPOOL_FULL
+from support.harness import IS_CONTROL, log_message, report_violations, wait_until
 
 
 def encode_packets(packets):
@@ -23,7 +24,7 @@ def encode_packets(packets):
 
 PACKET_COUNT = int(os.environ.get("COUNT", 12_000))
 cluster, client = start_test_cluster("full_disk_copies", gateway_count=2, shard_count=1)
-payee = client.register_wallet("payee")
+payee = client.create_wallet("payee")
 packets = client.create_bulk_packets([payee], PACKET_COUNT, use_tickets=False)
 
 
@@ -80,7 +81,7 @@ for _round_index in range(7):
 final_bytes = count_copy_bytes()
 cluster.start_servers("node-1", "node-2")
 wait_until(lambda: not count_copy_bytes(), 90)
-log_message("balance", client.read_funds(payee, 1)["balance"], "copy_bytes", count_copy_bytes())
+log_message("balance", client.fetch_funds(payee, 1)["balance"], "copy_bytes", count_copy_bytes())
 report_violations(
     [f"the copies grew from {initial_bytes} to {final_bytes} bytes without uploads"]
     if final_bytes > 3 * initial_bytes

@@ -14,8 +14,8 @@ import struct
 import threading
 import time
 
-from support.gateway_support import IS_CONTROL, start_test_cluster
-from support.harness import log_message, report_violations
+from support.clients import start_test_cluster
+from support.harness import IS_CONTROL, log_message, report_violations
 
 ADDRESS_COUNT = 1 if IS_CONTROL else int(os.environ.get("ADDRESS_COUNT", "1000000"))
 NETWORK_COUNT = int(os.environ.get("NETWORK_COUNT", "250"))
@@ -27,7 +27,7 @@ FIRST_ADDRESS = ipaddress.ip_address("127.1.0.1")
 cluster, client = start_test_cluster(
     "hangups_from_many_addresses_close_gateway", node_count=1, gateway_count=1, shard_count=1
 )
-seller = client.register_wallet("seller")
+seller = client.create_wallet("seller")
 template = client.create_bulk_packets([seller], 1, use_tickets=False)[0]
 gateway_address = ("127.0.0.1", cluster.get_gateway_port(0))
 connection_numbers = itertools.count()

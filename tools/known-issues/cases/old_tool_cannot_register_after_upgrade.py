@@ -7,18 +7,17 @@ CONTROL=1 upgrades only the node.
 import os
 import time
 
-from support.command_support import BASE_PORT, IS_CONTROL
-from support.fault_harness import OFFPAY, FaultCluster, TicketClient, run_logged
-from support.harness import create_run_directory, report_violations
-from support.operations_support import stop_servers
+from support.clients import ScriptClient
+from support.clusters import FaultCluster, run_logged
+from support.harness import BASE_PORT, IS_CONTROL, OFFPAY, create_run_directory, report_violations
 
 OLD_OFFPAY = os.environ["OLD_OFFPAY"]
 directory = create_run_directory("old_tool_cannot_register_after_upgrade")
 cluster = FaultCluster(OLD_OFFPAY, directory / "old", BASE_PORT, 1, 1, 1)
 cluster.start_cluster()
-TicketClient(cluster, os.devnull).register_wallet("alice", 10_000)
+ScriptClient(cluster).create_wallet("alice", 10_000)
 cluster.run_command("backup", "create", directory / "backup", check=True)
-cluster.destroy_cluster()
+cluster.close()
 arguments = [directory / "backup", "--offline-keys", cluster.directory / "offline"]
 cluster = FaultCluster(OLD_OFFPAY, directory / "new", BASE_PORT, 1, 1, restore_arguments=arguments)
 cluster.start_cluster()
@@ -27,7 +26,7 @@ cluster.executable = OFFPAY
 
 def upgrade_servers(*names: str) -> None:
     for name in names:
-        stop_servers(cluster, name)
+        cluster.stop_servers(name)
         cluster.start_cluster()
     time.sleep(2)
 

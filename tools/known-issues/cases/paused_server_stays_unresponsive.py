@@ -10,9 +10,9 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from support.fault_harness import FaultCluster
-from support.harness import log_message, poll_verdict, report_violations, wait_until
-from support.history_support import start_scenario
+from support.clients import poll_verdict, start_scenario
+from support.clusters import FaultCluster
+from support.harness import log_message, report_violations, wait_until
 
 cluster, client, create_payments = start_scenario("paused_server", 3, FaultCluster)
 

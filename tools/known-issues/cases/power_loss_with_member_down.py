@@ -5,14 +5,9 @@ The reboot is a SIGKILL, the deletion of the node's recovery records, and a star
 keeps the records.
 """
 
-from support.fault_harness import run_logged
-from support.harness import log_message, poll_verdict, report_violations
-from support.history_support import (
-    IS_CONTROL,
-    delete_recovery_records,
-    require_condition,
-    start_scenario,
-)
+from support.clients import poll_verdict, start_scenario
+from support.clusters import delete_recovery_records, run_logged
+from support.harness import IS_CONTROL, log_message, report_violations, require_condition
 
 cluster, client, create_payments = start_scenario("power_loss_with_member_down", 2)
 first_payment, second_payment = create_payments()

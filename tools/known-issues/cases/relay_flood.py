@@ -2,8 +2,9 @@
 
 import subprocess
 
+from support.clusters import start_new_cluster
 from support.harness import report_violations
-from support.phone_support import TerminalWallet, build_java_command, start_new_cluster
+from support.terminal_wallet import TerminalWallet, build_java_command
 
 directory, cluster = start_new_cluster("relay_flood")
 payer = TerminalWallet(cluster, "payer", deposit=50, load=50)

@@ -7,30 +7,28 @@ directory.
 
 import shutil
 
-from support.command_support import (
+from support.clients import get_balance, start_with_client
+from support.clusters import FaultCluster, create_cluster, log_problems, run_logged
+from support.harness import (
     BASE_PORT,
     IS_CONTROL,
-    create_cluster,
-    get_balance,
-    log_problems,
+    OFFPAY,
+    report_violations,
     require_condition,
-    start_with_client,
+    wait_until,
 )
-from support.fault_harness import OFFPAY, FaultCluster, run_logged
-from support.harness import report_violations, wait_until
-from support.operations_support import stop_servers
 
 old = create_cluster("restore_drops_spooled_payments", node_count=3)
 directory, client = old.directory.parent, start_with_client(old)
-payer, seller = client.register_wallet("payer", 100_000), client.register_wallet("seller")
-allowance = client.issue_allowance(payer, 10_000)
+payer, seller = client.create_wallet("payer", 100_000), client.create_wallet("seller")
+allowance = client.load_allowance(payer, 10_000)
 payments = [client.create_payment(payer, allowance, offset, seller, 100) for offset in range(20)]
 old.run_command("backup", "create", directory / "backup", check=True)
 old.kill_servers("node-0", "node-1")  # `pending` needs one node for its second copy.
 require_condition(
     lambda: set(client.upload_payments(0, payments)) == {"pending"}, 20, "the uploads are spooled"
 )
-stop_servers(old, "gateway-0")
+old.stop_servers("gateway-0")
 old.kill_servers("node-2")
 
 new = FaultCluster(

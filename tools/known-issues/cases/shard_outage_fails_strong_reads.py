@@ -4,12 +4,13 @@ unavailable.
 
 import itertools
 
-from support.command_support import create_cluster, require_condition, start_with_client
-from support.harness import report_violations
+from support.clients import start_with_client
+from support.clusters import create_cluster
+from support.harness import report_violations, require_condition
 
 cluster = create_cluster("shard-outage-fails-strong-reads", node_count=4, shard_count=2)
 client = start_with_client(cluster)
-wallet = client.register_wallet_on_shard("customer", 0, 1000)
+wallet = client.create_wallet_on_shard("customer", 0, 1000)
 first, second = (set(shard["replicas"]) for shard in cluster.read_config()["topology"]["shards"])
 cluster.kill_servers(
     *(

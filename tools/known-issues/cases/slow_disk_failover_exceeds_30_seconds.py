@@ -2,13 +2,14 @@
 CONTROL=1 uses 1,000 ms.
 """
 
-from support.command_support import IS_CONTROL, create_cluster, find_leader, start_with_client
-from support.harness import log_message, poll_verdict, report_violations
+from support.clients import poll_verdict, start_with_client
+from support.clusters import create_cluster, find_leader
+from support.harness import IS_CONTROL, log_message, report_violations
 
 cluster = create_cluster("slow_disk_failover")
 client = start_with_client(cluster)
-payer, payee = client.register_wallet("payer", 1000), client.register_wallet("payee")
-allowance = client.issue_allowance(payer, 1000)
+payer, payee = client.create_wallet("payer", 1000), client.create_wallet("payee")
+allowance = client.load_allowance(payer, 1000)
 payments = [client.create_ticket_payment(payer, allowance, offset, payee, 1) for offset in range(5)]
 for node in cluster.nodes:
     cluster.set_fault(node, 1000 if IS_CONTROL else 3000)

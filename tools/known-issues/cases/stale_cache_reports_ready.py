@@ -7,9 +7,9 @@ import shutil
 import signal
 import time
 
-from support.harness import log_message, report_violations
-from support.phone_support import IS_CONTROL, start_new_cluster
-from support.regression_support import add_node
+from support.clusters import start_new_cluster
+from support.harness import IS_CONTROL, log_message, report_violations
+from support.procedures import add_node
 
 directory, cluster = start_new_cluster("stale_cache_reports_ready", node_count=3, shard_count=2)
 

@@ -1,7 +1,9 @@
 """With a public gateway's certificate, a refund that no wallet signed moves money."""
 
-from support.command_support import call_shard, create_cluster, get_balance, start_with_client
+from support.clients import get_balance, start_with_client
+from support.clusters import create_cluster
 from support.harness import get_time_millis, log_message, report_violations
+from support.internal_rpc import call_shard
 
 REFUND_TAG = 7
 cluster = create_cluster("stolen-gateway-moves-money", node_count=1, shard_count=1)
@@ -14,7 +16,7 @@ cluster.run_command(
     "public",
     check=True,
 )
-owner, recipient = client.register_wallet("owner", 1000), client.register_wallet("recipient")
+owner, recipient = client.create_wallet("owner", 1000), client.create_wallet("recipient")
 authorization = [0, 1, bytes(32), get_time_millis() + 60_000]
 fields = [
     [int(owner.wallet_id, 16)],

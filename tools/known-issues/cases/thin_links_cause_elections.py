@@ -6,14 +6,20 @@ CONTROL=1 leaves the limit out.
 import asyncio
 import contextlib
 import multiprocessing
-import os
 import signal
 import time
 
-from support import history_support
-from support.command_support import BASE_PORT, IS_CONTROL
-from support.fault_harness import OFFPAY, TicketClient
-from support.harness import create_run_directory, log_message, poll_verdict, report_violations
+import proxies
+from support.clients import ScriptClient, poll_verdict
+from support.clusters import ProxiedCluster
+from support.harness import (
+    BASE_PORT,
+    IS_CONTROL,
+    OFFPAY,
+    create_run_directory,
+    log_message,
+    report_violations,
+)
 
 BYTES_PER_SECOND = 10_000
 SEGMENT_BYTES = 500
@@ -21,7 +27,7 @@ NODE_COUNT = 3
 is_limited = multiprocessing.RawValue("b", 0)
 
 
-def run_proxies(links: list[tuple[int, int, int, int]], _modes: object) -> None:
+def run_proxies(_host: str, links: list[proxies.Link], *_modes: object) -> None:
     """The connections between two nodes share each direction's rate, segment by segment."""
     signal.signal(signal.SIGTERM, signal.SIG_DFL)
     locks: dict[tuple[int, int], asyncio.Lock] = {}
@@ -53,7 +59,7 @@ def run_proxies(links: list[tuple[int, int, int, int]], _modes: object) -> None:
         await server.serve_forever()
 
     async def serve_links() -> None:
-        await asyncio.gather(*(serve_link(*link) for link in links))
+        await asyncio.gather(*(serve_link(*link[:4]) for link in links))
 
     asyncio.run(serve_links())
 
@@ -63,15 +69,13 @@ def read_term() -> float:
     return max(values.get('offpay_shard_term{shard="0"}', 0) for values in metrics)
 
 
-history_support.run_proxies = run_proxies
+proxies.run_proxies = run_proxies
 directory = create_run_directory("thin_links_cause_elections") / "cluster"
-cluster = history_support.ProxiedCluster(
-    OFFPAY, directory, BASE_PORT, gateway_count=1, shard_count=1
-)
+cluster = ProxiedCluster(OFFPAY, directory, BASE_PORT, gateway_count=1, shard_count=1)
 cluster.start_cluster()
-client = TicketClient(cluster, os.devnull)
-payer, payee = client.register_wallet("payer", 1000), client.register_wallet("payee")
-allowance = client.issue_allowance(payer, 1000, serial_count=1000)
+client = ScriptClient(cluster)
+payer, payee = client.create_wallet("payer", 1000), client.create_wallet("payee")
+allowance = client.load_allowance(payer, 1000, serial_count=1000)
 payments = [
     client.create_ticket_payment(payer, allowance, index, payee, 1) for index in range(1000)
 ]
@@ -81,7 +85,7 @@ if not first_term:
     raise RuntimeError("no node reports its term")
 is_limited.value = not IS_CONTROL
 start_time = time.time()
-client.upload_packets(0, [payment.packet for payment in payments], 30)
+client.post_packets(0, [payment.packet for payment in payments], 30)
 outcome, _ = poll_verdict(client, payments[-1], 120)
 duration_seconds = time.time() - start_time
 election_count = read_term() - first_term

@@ -7,18 +7,24 @@ CONTROL=1 restores with the current release.
 import os
 import time
 
-from support.command_support import BASE_PORT, IS_CONTROL
-from support.fault_harness import OFFPAY, FaultCluster, TicketClient
-from support.harness import create_run_directory, log_message, report_violations
-from support.operations_support import stop_servers
+from support.clients import ScriptClient
+from support.clusters import FaultCluster
+from support.harness import (
+    BASE_PORT,
+    IS_CONTROL,
+    OFFPAY,
+    create_run_directory,
+    log_message,
+    report_violations,
+)
 
 OLD_OFFPAY = os.environ["OLD_OFFPAY"]
 POLICY_PATH = "/v1/bank/policy"
 directory = create_run_directory("upgraded_restore_undoes_new_policy")
 cluster = FaultCluster(OLD_OFFPAY, directory / "old", BASE_PORT, 1, 1, 1)
 cluster.start_cluster()
-client = TicketClient(cluster, os.devnull)
-client.register_wallet("alice", 10_000)
+client = ScriptClient(cluster)
+client.create_wallet("alice", 10_000)
 
 
 def update_policy(max_escrow: int) -> object:
@@ -33,7 +39,7 @@ for index in range(101):
 cluster.run_command("backup", "create", directory / "backup", check=True)
 lost_updates = [update_policy(max_escrow) for max_escrow in (6_000, 900_000)]
 
-cluster.destroy_cluster()
+cluster.close()
 arguments = [directory / "backup", "--offline-keys", cluster.directory / "offline"]
 cluster = FaultCluster(
     OFFPAY if IS_CONTROL else OLD_OFFPAY,
@@ -46,10 +52,10 @@ cluster = FaultCluster(
 cluster.start_cluster()
 cluster.executable = OFFPAY
 for name in ("node-0", "gateway-0"):
-    stop_servers(cluster, name)
+    cluster.stop_servers(name)
     cluster.start_cluster()
 time.sleep(3)
-client = TicketClient(cluster, os.devnull)
+client = ScriptClient(cluster)
 update_policy(2_000)
 log_message([client.call_api(0, "PUT", POLICY_PATH, update)[0] for update in lost_updates])
 actual = client.require_success(0, "GET", POLICY_PATH)["policy"]["allowance_limits"]["max_escrow"]

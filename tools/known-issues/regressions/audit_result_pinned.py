@@ -4,16 +4,16 @@ import re
 import ssl
 import time
 
-from support.command_support import IS_CONTROL, create_cluster, start_with_client
-from support.fault_harness import run_logged
-from support.harness import Client, get_time_millis, report_violations, wait_until
+from support.clients import ScriptClient, start_with_client
+from support.clusters import create_cluster, run_logged
+from support.harness import IS_CONTROL, get_time_millis, report_violations, wait_until
 
 cluster = create_cluster("audit_result_pinned", shard_count=3)
 client = start_with_client(cluster)
-client.register_wallet("customer", 1000)
+client.create_wallet("customer", 1000)
 output = cluster.run_command("tls", "issue", "audit-1", "--role", "auditor", check=True).stdout
 auditor_directory = cluster.directory.parent / re.search("certificates to (.+)", output).group(1)
-auditor = Client(cluster, cluster.directory.parent / "auditor.jsonl")
+auditor = ScriptClient(cluster)
 auditor.contexts[1] = ssl.create_default_context(cafile=cluster.directory / "operator/tls-ca.pem")
 auditor.contexts[1].load_cert_chain(next(auditor_directory.glob("**/tls-identity.pem")))
 assert auditor.call_api(0, "POST", "/v1/bank/wallets", {"external_reference": "refused"})[0] == 403

@@ -10,8 +10,8 @@ import struct
 import termios
 import time
 
-from support.gateway_support import IS_CONTROL, count_outcomes, start_test_cluster
-from support.harness import log_message, report_violations, wait_until
+from support.clients import count_outcomes, start_test_cluster
+from support.harness import IS_CONTROL, log_message, report_violations, wait_until
 
 CONNECTION_COUNT, NEW_COUNT, COPY_COUNT = int(os.environ.get("CONNECTIONS", 2000)), 2, 198
 cluster, client = start_test_cluster(
@@ -19,10 +19,10 @@ cluster, client = start_test_cluster(
 )
 client.update_policy(expiry_margin_millis=30_000)
 time.sleep(2.5)
-payee = client.register_wallet("payee")
-copies = client.create_bulk_packets([client.register_wallet("other")], 4096, "warm-up")
+payee = client.create_wallet("payee")
+copies = client.create_bulk_packets([client.create_wallet("other")], 4096, "warm-up")
 for offset in range(0, len(copies), 200):
-    client.upload_packets(0, copies[offset : offset + 200])
+    client.post_packets(0, copies[offset : offset + 200])
 connections = [
     http.client.HTTPSConnection(
         "127.0.0.1", cluster.get_gateway_port(0), context=client.contexts[0], timeout=30
@@ -32,7 +32,7 @@ connections = [
 for connection in connections:
     connection.request("GET", "/v1/keys")
     connection.getresponse().read()
-issue_allowance, deadlines, extra_seconds = client.issue_allowance, [], 30 * IS_CONTROL
+issue_allowance, deadlines, extra_seconds = client.load_allowance, [], 30 * IS_CONTROL
 
 
 def issue_short_allowance(*arguments, **terms):
@@ -53,7 +53,7 @@ def encode_request(upload):
     )
 
 
-client.issue_allowance = issue_short_allowance
+client.load_allowance = issue_short_allowance
 packets = client.create_bulk_packets([payee], CONNECTION_COUNT * NEW_COUNT)
 requests = [
     encode_request(packets[index * NEW_COUNT : (index + 1) * NEW_COUNT] + copies[:COPY_COUNT])
@@ -81,12 +81,12 @@ for connection in connections:
 delivered = [
     packet for index in indexes for packet in packets[index * NEW_COUNT : (index + 1) * NEW_COUNT]
 ]
-wait_until(lambda: client.read_funds(payee, 1)["balance"] == sent_count * NEW_COUNT, 30, 1)
-log_message("balance", client.read_funds(payee, 1)["balance"], "of", sent_count * NEW_COUNT)
+wait_until(lambda: client.fetch_funds(payee, 1)["balance"] == sent_count * NEW_COUNT, 30, 1)
+log_message("balance", client.fetch_funds(payee, 1)["balance"], "of", sent_count * NEW_COUNT)
 outcomes = count_outcomes(
     result
     for offset in range(0, len(delivered), 500)
-    for result in client.upload_packets(1, delivered[offset : offset + 500])
+    for result in client.post_packets(1, delivered[offset : offset + 500])
 )
 log_message(outcomes)
 report_violations([f"timely uploads got {outcomes}"] if "expired" in outcomes else [])

@@ -3,19 +3,26 @@ that reaches only them then starts. It must not publish another currency than a 
 CONTROL=1 cuts the nodes off after the update.
 """
 
-import os
 import time
 
-from support.command_support import BASE_PORT, IS_CONTROL
-from support.fault_harness import OFFPAY, TicketClient
-from support.harness import create_run_directory, log_message, report_violations, wait_until
-from support.history_support import FORWARD, RESET, ProxiedCluster
+from proxies import Mode
+from support.clients import ScriptClient
+from support.clusters import ProxiedCluster
+from support.harness import (
+    BASE_PORT,
+    IS_CONTROL,
+    OFFPAY,
+    create_run_directory,
+    log_message,
+    report_violations,
+    wait_until,
+)
 
 directory = create_run_directory("cut_off_majority") / "cluster"
 cluster = ProxiedCluster(OFFPAY, directory, BASE_PORT, node_count=6, gateway_count=2, shard_count=2)
 cluster.extra_options = "-Xms128m"
 cluster.start_cluster()
-client = TicketClient(cluster, os.devnull)
+client = ScriptClient(cluster)
 near = cluster.read_config()["topology"]["shards"][0]["replicas"]
 far = [node for node in range(6) if node not in near]
 log_message([shard["replicas"] for shard in cluster.read_config()["topology"]["shards"]])
@@ -29,8 +36,8 @@ def read_currency(gateway):
 def set_links(mode):
     for sender in [*far, 7]:
         for receiver in near:
-            cluster.link_modes[sender * 16 + receiver] = mode
-            cluster.link_modes[receiver * 16 + sender] = mode
+            cluster.proxies.set_link_mode(sender, receiver, mode)
+            cluster.proxies.set_link_mode(receiver, sender, mode)
 
 
 def set_currency():
@@ -56,14 +63,14 @@ def compare_gateways():
 
 time.sleep(3)
 cluster.kill_servers("gateway-1")
-set_links(FORWARD if IS_CONTROL else RESET)
+set_links(Mode.FORWARD if IS_CONTROL else Mode.DISCARD)
 is_updated = set_currency()
-set_links(RESET)
+set_links(Mode.DISCARD)
 compare_gateways()
 if not is_updated:
-    set_links(FORWARD)
+    set_links(Mode.FORWARD)
     if not set_currency():
         report_violations(["the update fails after the partition has healed"])
-    set_links(RESET)
+    set_links(Mode.DISCARD)
     compare_gateways()
 report_violations([])

@@ -2,10 +2,9 @@
 
 import time
 
-from support.command_support import IS_CONTROL, create_cluster
-from support.harness import log_message, report_violations
-from support.operations_support import run_logged, start_command
-from support.regression_support import add_node
+from support.clusters import create_cluster, run_logged, start_command
+from support.harness import IS_CONTROL, log_message, report_violations
+from support.procedures import add_node
 
 TIMEOUT_SECONDS = 60
 cluster = create_cluster("dead_new_node_cannot_be_removed")

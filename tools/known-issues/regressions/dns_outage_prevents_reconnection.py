@@ -3,14 +3,13 @@ gateway replaces its connections. A payment must still settle. CONTROL=1 keeps t
 """
 
 import json
-import os
 import signal
 import socket
 import time
 
-from support.command_support import IS_CONTROL, create_cluster
-from support.fault_harness import TicketClient
-from support.harness import log_message, poll_verdict, report_violations
+from support.clients import ScriptClient, poll_verdict
+from support.clusters import create_cluster
+from support.harness import IS_CONTROL, log_message, report_violations
 
 cluster = create_cluster("dns_outage_prevents_reconnection")
 hosts_file = cluster.directory / "hosts"
@@ -22,9 +21,9 @@ for name in cluster.nodes + cluster.gateways:
     addresses = {index: f"nodes.test:{cluster.base_port + 2 * index}" for index in range(3)}
     path.write_text(json.dumps(json.loads(path.read_text()) | {"peer_addresses": addresses}))
 cluster.start_cluster()
-client = TicketClient(cluster, os.devnull)
-payer, payee = client.register_wallet("payer", 1000), client.register_wallet("payee")
-payment = client.create_ticket_payment(payer, client.issue_allowance(payer, 1000), 0, payee, 1)
+client = ScriptClient(cluster)
+payer, payee = client.create_wallet("payer", 1000), client.create_wallet("payee")
+payment = client.create_ticket_payment(payer, client.load_allowance(payer, 1000), 0, payee, 1)
 if not IS_CONTROL:
     hosts_file.write_text(local_line)
 time.sleep(35)  # The JVM caches an address for 30 s.

@@ -5,9 +5,9 @@ a packet that is first uploaded 5 s after its margin then expires.
 import json
 import time
 
-from support.fault_harness import FaultCluster
-from support.harness import log_message, poll_verdict, report_violations, wait_until
-from support.history_support import assign_boot_id, delete_recovery_records, start_scenario
+from support.clients import poll_verdict, start_scenario
+from support.clusters import FaultCluster, assign_boot_id, delete_recovery_records
+from support.harness import log_message, report_violations, wait_until
 
 MARGIN_SECONDS = 2
 cluster, client, create_payments = start_scenario(

@@ -2,9 +2,17 @@
 
 import time
 
-from support.command_support import BASE_PORT, IS_CONTROL
-from support.fault_harness import OFFPAY, FaultCluster, TicketClient, run_logged
-from support.harness import create_run_directory, log_message, report_violations, wait_until
+from support.clients import ScriptClient
+from support.clusters import FaultCluster, run_logged
+from support.harness import (
+    BASE_PORT,
+    IS_CONTROL,
+    OFFPAY,
+    create_run_directory,
+    log_message,
+    report_violations,
+    wait_until,
+)
 
 directory = create_run_directory("default-policy")
 cluster = FaultCluster(OFFPAY, directory / "cluster", BASE_PORT, node_count=6, shard_count=2)
@@ -12,7 +20,7 @@ cluster.start_servers(*cluster.nodes, "gateway-0")
 assert wait_until(lambda: cluster.read_metrics("gateway-0"), 120)
 cluster.run_command("status", "--wait", 8)  # Founds the shards; gateway-1 is still down.
 time.sleep(5)
-client = TicketClient(cluster, directory / "history.jsonl")
+client = ScriptClient(cluster)
 assert wait_until(lambda: client.call_api(0, "POST", "/v1/bank/snapshots")[0] == 200, 120)
 run_logged(
     cluster,
@@ -32,7 +40,7 @@ run_logged(
     "400d",
     check=True,
 )
-wallet = client.register_wallet_on_shard("customer", 1, 3_000_000)
+wallet = client.create_wallet_on_shard("customer", 1, 3_000_000)
 
 
 def start_second_gateway() -> None:

@@ -4,10 +4,10 @@ its margin gets `expired` at once, and its escrow returns while that gateway is 
 
 import time
 
-from support.fault_harness import FaultCluster
+from support.clients import start_scenario
+from support.clusters import FaultCluster
 from support.harness import report_violations
-from support.history_support import start_scenario
-from support.regression_support import count_settled
+from support.procedures import count_settled
 
 MARGIN_SECONDS, MAX_LAG_SECONDS = 5, 15
 cluster, client, create_payments = start_scenario(
@@ -22,6 +22,6 @@ time.sleep(max(0, deadline + MARGIN_SECONDS + MAX_LAG_SECONDS - time.time()))
 violations = []
 if (outcomes := client.upload_payments(0, [payment])) != ["expired"]:
     violations.append(f"a first upload after the margin got {outcomes}")
-if client.read_funds(payment.payer)["escrow"] or count_settled(client, [payment], 0):
+if client.fetch_funds(payment.payer)["escrow"] or count_settled(client, [payment], 0):
     violations.append("the escrow was not returned")
 report_violations(violations)

@@ -2,10 +2,12 @@
 
 import time
 
-from support.command_support import IS_CONTROL, create_cluster, get_balance, start_with_client
-from support.fault_harness import TicketClient, restore_cluster, run_logged
-from support.harness import OUTCOMES, Payment, Wallet, poll_verdict, report_violations
-from support.regression_support import (
+from client import Wallet
+from protocol import OUTCOMES
+from support.clients import Payment, ScriptClient, get_balance, poll_verdict, start_with_client
+from support.clusters import create_cluster, restore_cluster, run_logged
+from support.harness import IS_CONTROL, report_violations
+from support.procedures import (
     export_backup,
     list_replicas,
     make_export_only,
@@ -16,10 +18,10 @@ from support.regression_support import (
 cluster = create_cluster("override_destroys_later_credits", node_count=6, shard_count=2)
 directory, client = cluster.directory.parent, start_with_client(cluster)
 lost_node, emptied_node, lagging_node = list_replicas(cluster, 1)
-payers = [client.register_wallet_on_shard(f"payer{shard}", shard, 100_000) for shard in range(2)]
-early_sellers = [client.register_wallet_on_shard(f"early{shard}", shard) for shard in range(2)]
-late_sellers = [client.register_wallet_on_shard(f"late{shard}", shard) for shard in range(2)]
-allowances = [client.issue_allowance(payer, 100_000) for payer in payers]
+payers = [client.create_wallet_on_shard(f"payer{shard}", shard, 100_000) for shard in range(2)]
+early_sellers = [client.create_wallet_on_shard(f"early{shard}", shard) for shard in range(2)]
+late_sellers = [client.create_wallet_on_shard(f"late{shard}", shard) for shard in range(2)]
+allowances = [client.load_allowance(payer, 100_000) for payer in payers]
 
 
 def settle_cross_shard_payments(serial_offsets: range, sellers: list[Wallet]) -> list[Payment]:
@@ -68,7 +70,7 @@ if verification.returncode:
         violations.append("status is healthy with an export-only shard")
 else:
     cluster = restore_cluster(cluster, directory / "backup")
-    client = TicketClient(cluster, directory / "history.jsonl")
+    client = ScriptClient(cluster)
     settle_cross_shard_payments(range(10, 15), late_sellers)
     client.settle_payments(0, early_payments)
     for seller, amount in [(seller, 500) for seller in late_sellers] + [

@@ -3,15 +3,15 @@
 import shutil
 import time
 
-from support.command_support import IS_CONTROL, create_cluster, start_with_client
-from support.fault_harness import TicketClient, restore_cluster
-from support.harness import poll_verdict, report_violations
-from support.regression_support import export_backup, make_export_only, wait_for_status
+from support.clients import ScriptClient, poll_verdict, start_with_client
+from support.clusters import create_cluster, restore_cluster
+from support.harness import IS_CONTROL, report_violations
+from support.procedures import export_backup, make_export_only, wait_for_status
 
 cluster = create_cluster("override_refused_after_majority_loss")
 directory, client = cluster.directory.parent, start_with_client(cluster)
-payer, seller = client.register_wallet("payer", 100_000), client.register_wallet("seller")
-allowance = client.issue_allowance(payer, 10_000)
+payer, seller = client.create_wallet("payer", 100_000), client.create_wallet("seller")
+allowance = client.load_allowance(payer, 10_000)
 time.sleep(2)
 cluster.kill_servers("node-2")
 client.settle_payments(0, [client.create_ticket_payment(payer, allowance, 0, seller, 100)])
@@ -28,7 +28,7 @@ violations = []
 make_export_only(cluster, "node-1")
 export_backup(cluster, directory / "backup")
 cluster = restore_cluster(cluster, directory / "backup")
-client = TicketClient(cluster, directory / "history.jsonl")
+client = ScriptClient(cluster)
 outcome, seconds = poll_verdict(
     client, client.create_ticket_payment(payer, allowance, 1, seller, 100), 40
 )

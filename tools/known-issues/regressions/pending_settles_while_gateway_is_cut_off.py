@@ -3,9 +3,11 @@
 import signal
 import time
 
-from support.harness import report_violations, wait_until
-from support.history_support import RESET, require_condition, start_scenario
-from support.regression_support import count_settled, set_link_mode
+from proxies import Mode
+from support.clients import start_scenario
+from support.clusters import set_link_mode
+from support.harness import report_violations, require_condition, wait_until
+from support.procedures import count_settled
 
 cluster, client, create_payments = start_scenario("pending_settles_while_gateway_is_cut_off", 10)
 client.update_policy(expiry_margin_millis=5_000)
@@ -18,7 +20,7 @@ require_condition(
 )
 if time.time() >= deadline:
     raise RuntimeError("pending came after upload_deadline")
-set_link_mode(cluster, "gateway-0", RESET)
+set_link_mode(cluster, "gateway-0", Mode.DISCARD)
 time.sleep(deadline + 5 - time.time())
 for node in cluster.nodes[:2]:
     cluster.send_signal(node, signal.SIGCONT)

@@ -2,17 +2,15 @@
 
 import time
 
-from support.command_support import IS_CONTROL, create_cluster, start_with_client
-from support.fault_harness import run_logged
-from support.harness import log_message, poll_verdict, report_violations, wait_until
-from support.history_support import delete_recovery_records
-from support.operations_support import start_command
-from support.regression_support import add_node, list_replicas, wait_for_status
+from support.clients import poll_verdict, start_with_client
+from support.clusters import create_cluster, delete_recovery_records, run_logged, start_command
+from support.harness import IS_CONTROL, log_message, report_violations, wait_until
+from support.procedures import add_node, list_replicas, wait_for_status
 
 cluster = create_cluster("reboot_during_first_growth_stops_shard", node_count=1)
 directory, client = cluster.directory.parent, start_with_client(cluster)
-payer, seller = client.register_wallet("payer", 10_000), client.register_wallet("seller")
-allowance = client.issue_allowance(payer, 10_000)
+payer, seller = client.create_wallet("payer", 10_000), client.create_wallet("seller")
+allowance = client.load_allowance(payer, 10_000)
 add_node(cluster, "zone1")
 cluster.run_command("status", "--wait", 60, check=True)
 # Slow fsyncs stand for the download of a large shard.

@@ -1,12 +1,11 @@
 """A shard that a restore recreates must keep the events that a consumer has not read."""
 
-import os
 import re
 import time
 
-from support.command_support import IS_CONTROL, create_cluster, require_condition, start_with_client
-from support.fault_harness import TicketClient, restore_cluster, run_logged
-from support.harness import report_violations
+from support.clients import ScriptClient, start_with_client
+from support.clusters import create_cluster, restore_cluster, run_logged
+from support.harness import IS_CONTROL, report_violations, require_condition
 
 cluster = create_cluster("recreated-shard")
 client = start_with_client(cluster)
@@ -18,17 +17,19 @@ for command in reversed(commands) if IS_CONTROL else commands:
 
 restored = restore_cluster(cluster, backup_directory, "--grace-period", "1s")
 restored.run_command("bank", "policy", "--currency", "EUR", "--minor-unit-digits", 2, check=True)
-client = TicketClient(restored, os.devnull)
+client = ScriptClient(restored)
 restored.run_command(
     "bank", "policy", "--lifetime", "3s", "--grace", "3s", "--retention", "1s", check=True
 )
 restored.run_command("bank", "policy", "--expiry-margin", "1s", check=True)
-payer, payee = client.register_wallet_on_shard("payer", 1, 1000), client.register_wallet("payee")
+payer, payee = client.create_wallet_on_shard("payer", 1, 1000), client.create_wallet("payee")
 client.settle_payments(
-    0, [client.create_payment(payer, client.issue_allowance(payer, 1000), 0, payee, 100)]
+    0, [client.create_payment(payer, client.load_allowance(payer, 1000), 0, payee, 100)]
 )
 run_logged(restored, "bank", "feed", "consumers", check=True)
-require_condition(lambda: client.read_funds(payer)["escrow"] == 0, 120, "the allowance is released")
+require_condition(
+    lambda: client.fetch_funds(payer)["escrow"] == 0, 120, "the allowance is released"
+)
 time.sleep(8)
 run_logged(restored, "bank", "feed", "consumers", check=True)
 result = run_logged(restored, "bank", "feed", "read", "--consumer", "core")

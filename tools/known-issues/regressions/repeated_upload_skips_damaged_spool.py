@@ -3,10 +3,10 @@
 import os
 import signal
 
-from support.fault_harness import FaultCluster
-from support.harness import report_violations, wait_until
-from support.history_support import IS_CONTROL, require_condition, start_scenario
-from support.regression_support import count_settled
+from support.clients import start_scenario
+from support.clusters import FaultCluster
+from support.harness import IS_CONTROL, report_violations, require_condition, wait_until
+from support.procedures import count_settled
 
 cluster, client, create_payments = start_scenario(
     "repeated_upload_skips_damaged_spool", 2, FaultCluster

@@ -3,20 +3,20 @@
 import shutil
 import time
 
-from support.command_support import IS_CONTROL, create_cluster, get_balance, start_with_client
-from support.fault_harness import TicketClient, restore_cluster, run_logged
-from support.harness import OUTCOMES, poll_verdict, report_violations
-from support.history_support import delete_recovery_records
-from support.regression_support import export_backup, make_export_only, wait_for_status, wipe_nodes
+from protocol import OUTCOMES
+from support.clients import ScriptClient, get_balance, poll_verdict, start_with_client
+from support.clusters import create_cluster, delete_recovery_records, restore_cluster, run_logged
+from support.harness import IS_CONTROL, report_violations
+from support.procedures import export_backup, make_export_only, wait_for_status, wipe_nodes
 
 cluster = create_cluster("returned_node_diverges_after_override")
 directory, client = cluster.directory.parent, start_with_client(cluster)
 payer, early_seller, late_seller = (
-    client.register_wallet("payer", 100_000),
-    client.register_wallet("early"),
-    client.register_wallet("late"),
+    client.create_wallet("payer", 100_000),
+    client.create_wallet("early"),
+    client.create_wallet("late"),
 )
-allowance = client.issue_allowance(payer, 100_000)
+allowance = client.load_allowance(payer, 100_000)
 time.sleep(2)
 cluster.kill_servers("node-0")  # The leader, so the other two continue in a new term.
 client.settle_payments(
@@ -51,7 +51,7 @@ if outcome in OUTCOMES.values():
 if client.call_api(0, "GET", f"/v1/bank/wallets/{early_seller.wallet_id}")[0] in (200, 404):
     violations.append("the export-only shard answered a balance read")
 cluster = restore_cluster(cluster, directory / "backup")
-client = TicketClient(cluster, directory / "history.jsonl")
+client = ScriptClient(cluster)
 client.settle_payments(
     0,
     [

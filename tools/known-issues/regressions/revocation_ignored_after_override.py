@@ -4,14 +4,14 @@ import ssl
 import time
 from pathlib import Path
 
-from support.command_support import create_cluster, start_with_client
-from support.fault_harness import TicketClient, restore_cluster, run_logged
+from support.clients import ScriptClient, start_with_client
+from support.clusters import create_cluster, restore_cluster, run_logged
 from support.harness import log_message, report_violations
-from support.regression_support import export_backup, make_export_only, wait_for_status, wipe_nodes
+from support.procedures import export_backup, make_export_only, wait_for_status, wipe_nodes
 
 cluster = create_cluster("revocation_ignored_after_override")
 directory, client = cluster.directory.parent, start_with_client(cluster)
-customer = client.register_wallet("customer", 100_000)
+customer = client.create_wallet("customer", 100_000)
 for name in ("alice", "bob"):
     cluster.run_command("tls", "issue", name, "--role", "operator", check=True)
 cluster.kill_servers("node-2")
@@ -28,7 +28,7 @@ if run_logged(cluster, "tls", "revoke", "bob").returncode == 0:
 export_backup(cluster, directory / "backup")
 old_directory = cluster.directory
 cluster = restore_cluster(cluster, directory / "backup")
-client = TicketClient(cluster, directory / "history.jsonl")
+client = ScriptClient(cluster)
 
 
 def try_withdrawal(credentials: Path, reference: str) -> bool:

@@ -4,9 +4,8 @@ import copy
 import http.client
 import shutil
 
-from support.command_support import IS_CONTROL, create_cluster
-from support.harness import report_violations, wait_until
-from support.operations_support import run_logged
+from support.clusters import create_cluster, run_logged
+from support.harness import IS_CONTROL, report_violations, wait_until
 
 
 def probe_readiness(port: int, token: str) -> int:
@@ -27,6 +26,7 @@ probe_token = (cluster.directory / "monitoring-tokens/probe").read_text().strip(
 run_logged(cluster, "tls", "issue", "alice", "--role", "operator", check=True)
 second = copy.copy(cluster)
 second.directory = directory / "alice"
+second.environment = cluster.environment | {"OFFPAY_CLUSTER": str(second.directory)}
 shutil.copytree(cluster.directory / "alice", second.directory / "operator")
 shutil.move(cluster.directory / "offline", second.directory / "offline")
 (second.directory / "monitoring-tokens").mkdir()

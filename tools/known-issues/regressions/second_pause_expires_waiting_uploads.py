@@ -11,8 +11,8 @@ import struct
 import termios
 import time
 
-from support.gateway_support import IS_CONTROL, count_outcomes, start_test_cluster
-from support.harness import log_message, report_violations, wait_until
+from support.clients import count_outcomes, start_test_cluster
+from support.harness import IS_CONTROL, log_message, report_violations, wait_until
 
 CONNECTION_COUNT, NEW_COUNT, COPY_COUNT = int(os.environ.get("CONNECTIONS", 1000)), 4, 196
 cluster, client = start_test_cluster(
@@ -24,11 +24,11 @@ cluster, client = start_test_cluster(
 )
 client.update_policy(expiry_margin_millis=40_000)
 time.sleep(2.5)
-payee = client.register_wallet("payee")
-warm_up_packets = client.create_bulk_packets([client.register_wallet("other")], 4096, "warm-up")
+payee = client.create_wallet("payee")
+warm_up_packets = client.create_bulk_packets([client.create_wallet("other")], 4096, "warm-up")
 for offset in 3 * list(range(0, len(warm_up_packets), 100)):
-    client.upload_packets(0, warm_up_packets[offset : offset + 100])
-issue_allowance, deadlines = client.issue_allowance, []
+    client.post_packets(0, warm_up_packets[offset : offset + 100])
+issue_allowance, deadlines = client.load_allowance, []
 
 
 def issue_short_allowance(*arguments, **terms):
@@ -37,7 +37,7 @@ def issue_short_allowance(*arguments, **terms):
     return allowance
 
 
-client.issue_allowance = issue_short_allowance
+client.load_allowance = issue_short_allowance
 connections = [
     http.client.HTTPSConnection(
         "127.0.0.1", cluster.get_gateway_port(0), context=client.contexts[0], timeout=30
@@ -75,11 +75,11 @@ for _ in range(0 if IS_CONTROL else int(os.environ.get("PAUSES", 6))):
     cluster.send_signal("gateway-0", signal.SIGSTOP)
     time.sleep(1.3)
     cluster.send_signal("gateway-0", signal.SIGCONT)
-wait_until(lambda: client.read_funds(payee, 1)["balance"] == len(packets), 25, 1)
+wait_until(lambda: client.fetch_funds(payee, 1)["balance"] == len(packets), 25, 1)
 outcomes = count_outcomes(
     result
     for offset in range(0, len(packets), 500)
-    for result in client.upload_packets(1, packets[offset : offset + 500])
+    for result in client.post_packets(1, packets[offset : offset + 500])
 )
 log_message(outcomes)
 report_violations([f"timely uploads got {outcomes}"] if "expired" in outcomes else [])

@@ -6,9 +6,9 @@ CONTROL=1 restores the same backup directory again.
 
 import shutil
 
-from support.fault_harness import OFFPAY, FaultCluster, restore_cluster, run_logged
-from support.harness import log_message, report_violations
-from support.phone_support import BASE_PORT, IS_CONTROL, TerminalWallet, start_new_cluster
+from support.clusters import FaultCluster, restore_cluster, run_logged, start_new_cluster
+from support.harness import BASE_PORT, IS_CONTROL, OFFPAY, log_message, report_violations
+from support.terminal_wallet import TerminalWallet
 
 directory, cluster = start_new_cluster("second_restore_reuses_epoch", node_count=1, shard_count=2)
 seller, payer = (
@@ -32,7 +32,7 @@ connect_wallets(first)
 seller.sell_to(payer, 7)
 if any(connect_wallets(first)) or seller.read_bank_funds()["balance"] != 700:
     raise RuntimeError("the sale did not settle in the first restored cluster")
-first.destroy_cluster()
+first.close()
 backup_directory = directory / ("backup" if IS_CONTROL else "stored-backup")
 second = FaultCluster(
     OFFPAY,

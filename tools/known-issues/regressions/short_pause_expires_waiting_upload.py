@@ -10,7 +10,8 @@ import socket
 import struct
 import time
 
-from support.gateway_support import SPOOL_FULL, count_outcomes, start_test_cluster
+from support.clients import count_outcomes, start_test_cluster
+from support.clusters import SPOOL_FULL
 from support.harness import log_message, report_violations
 
 PAUSE_SECONDS = {"1": 2, "2": 0}.get(os.environ.get("CONTROL"), 0.8)
@@ -48,19 +49,19 @@ cluster, client = start_test_cluster(
 )
 client.update_policy(expiry_margin_millis=30_000)
 time.sleep(2.5)
-payer, payee = client.register_wallet("payer", 5000), client.register_wallet("payee")
+payer, payee = client.create_wallet("payer", 5000), client.create_wallet("payee")
 client.settle_payments(
-    0, [client.create_ticket_payment(payer, client.issue_allowance(payer, 10), 0, payee, 10)]
+    0, [client.create_ticket_payment(payer, client.load_allowance(payer, 10), 0, payee, 10)]
 )
 filler = (
-    client.create_bulk_packets([client.register_wallet("other")], 1000, "fill")
+    client.create_bulk_packets([client.create_wallet("other")], 1000, "fill")
     if IS_BUDGET_MODE
     else []
 )
 violations, upload_size = [], 150 if IS_BUDGET_MODE else 1
 for _ in range(1 if IS_BUDGET_MODE else 3):
     sockets = [open_socket() for _ in range(41 if IS_BUDGET_MODE else 1)]
-    allowance = client.issue_allowance(
+    allowance = client.load_allowance(
         payer,
         300,
         serial_count=300,
@@ -97,7 +98,7 @@ for _ in range(1 if IS_BUDGET_MODE else 3):
     signal_nodes(signal.SIGCONT)
     time.sleep(30 if IS_BUDGET_MODE else 10)
     client.close_connections()
-    outcomes = [count_outcomes(client.upload_packets(0, upload)) for upload in uploads]
+    outcomes = [count_outcomes(client.post_packets(0, upload)) for upload in uploads]
     log_message(f"margin_seconds={margin_seconds:.2f}", outcomes)
     if margin_seconds > 0.15 and any("expired" in counts for counts in outcomes):
         violations.append(f"timely uploads got {outcomes}")

@@ -11,23 +11,23 @@ import struct
 import termios
 import time
 
-from support.gateway_support import IS_CONTROL, count_outcomes, start_test_cluster
-from support.harness import report_violations, wait_until
+from support.clients import count_outcomes, start_test_cluster
+from support.harness import IS_CONTROL, report_violations, wait_until
 
 CONNECTION_COUNT = 800
 cluster, client = start_test_cluster("short_pauses", gateway_count=2, shard_count=1)
 client.update_policy(expiry_margin_millis=20_000)
 time.sleep(2.5)
-payer, payee = client.register_wallet("payer", 1000), client.register_wallet("payee")
-filler = client.create_bulk_packets([client.register_wallet("other")], 95, "filler")
-client.upload_packets(0, filler)
+payer, payee = client.create_wallet("payer", 1000), client.create_wallet("payee")
+filler = client.create_bulk_packets([client.create_wallet("other")], 95, "filler")
+client.post_packets(0, filler)
 connections = []
 for _ in range(CONNECTION_COUNT):
     port, context = cluster.get_gateway_port(0), client.contexts[0]
     connections.append(http.client.HTTPSConnection("127.0.0.1", port, context=context, timeout=30))
     connections[-1].request("GET", "/v1/keys")
     connections[-1].getresponse().read()
-allowance = client.issue_allowance(
+allowance = client.load_allowance(
     payer, CONNECTION_COUNT, serial_count=CONNECTION_COUNT, lifetime_millis=8_000, grace_millis=0
 )
 deadline = allowance["upload_deadline_millis"] / 1000
@@ -61,6 +61,6 @@ while time.time() < deadline + 3:
     resume_briefly()
     time.sleep(0.5)
 cluster.send_signal("gateway-0", signal.SIGCONT)
-wait_until(lambda: client.read_funds(payee, 1)["balance"] == len(packets), 20, 1)
-outcomes = count_outcomes(client.upload_packets(1, packets))
+wait_until(lambda: client.fetch_funds(payee, 1)["balance"] == len(packets), 20, 1)
+outcomes = count_outcomes(client.post_packets(1, packets))
 report_violations([f"timely uploads got {outcomes}"] if "expired" in outcomes else [])

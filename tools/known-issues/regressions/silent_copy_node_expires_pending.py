@@ -5,9 +5,9 @@ the margin.
 import shutil
 import time
 
-from support.fault_harness import FaultCluster
-from support.harness import log_message, poll_verdict, report_violations, wait_until
-from support.history_support import start_scenario
+from support.clients import poll_verdict, start_scenario
+from support.clusters import FaultCluster
+from support.harness import log_message, report_violations, wait_until
 
 cluster, client, create_payments = start_scenario("silent_copy", 1, FaultCluster)
 client.update_policy(expiry_margin_millis=120_000)

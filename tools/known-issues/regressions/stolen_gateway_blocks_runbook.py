@@ -4,13 +4,13 @@ import os
 import re
 import time
 
-from support.command_support import IS_CONTROL, create_cluster, require_condition, start_with_client
-from support.fault_harness import run_logged
-from support.harness import log_message, report_violations
+from support.clients import start_with_client
+from support.clusters import create_cluster, run_logged
+from support.harness import IS_CONTROL, log_message, report_violations, require_condition
 
 cluster = create_cluster("stolen_gateway_blocks_runbook", gateway_count=2)
 client = start_with_client(cluster)
-customer = client.register_wallet("customer", 100_000)
+customer = client.create_wallet("customer", 100_000)
 if not IS_CONTROL:
     path = cluster.directory / "gateway-1/monitoring-access.json"
     path.write_text(re.sub(r"[0-9a-f]{64}", lambda _: os.urandom(32).hex(), path.read_text()))

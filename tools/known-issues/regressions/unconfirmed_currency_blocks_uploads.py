@@ -4,15 +4,15 @@ cluster's TLS authority and upload, and `status` must name the currency.
 CONTROL=1 takes the backup after the first deposit.
 """
 
-from support.fault_harness import OFFPAY, FaultCluster, run_logged
-from support.harness import report_violations
-from support.phone_support import BASE_PORT, IS_CONTROL, TerminalWallet, start_new_cluster
+from support.clusters import FaultCluster, run_logged, start_new_cluster
+from support.harness import BASE_PORT, IS_CONTROL, OFFPAY, report_violations
+from support.terminal_wallet import TerminalWallet
 
 directory, cluster = start_new_cluster("run", node_count=1, shard_count=1)
 seller = TerminalWallet(cluster, "seller", deposit=1 if IS_CONTROL else None)
 cluster.run_command("backup", "create", directory / "backup", check=True)
 seller.sell_to(TerminalWallet(cluster, "payer", deposit=100, load=50), 10)
-cluster.destroy_cluster()
+cluster.close()
 arguments = [directory / "backup", "--offline-keys", cluster.directory / "offline"]
 seller.cluster = cluster = FaultCluster(
     OFFPAY, directory / "new", BASE_PORT, 1, 1, restore_arguments=arguments

@@ -4,21 +4,19 @@
 CONTROL=1 damages nothing.
 """
 
-import os
 import signal
 from pathlib import Path
 
-from support.command_support import (
+from support.clients import ScriptClient, get_balance, start_with_client
+from support.clusters import FaultCluster, create_cluster, run_logged, start_command
+from support.harness import (
     BASE_PORT,
     IS_CONTROL,
-    create_cluster,
-    get_balance,
+    OFFPAY,
+    report_violations,
     require_condition,
-    start_with_client,
+    wait_until,
 )
-from support.fault_harness import OFFPAY, FaultCluster, TicketClient
-from support.harness import report_violations, wait_until
-from support.operations_support import run_logged, start_command
 
 
 def list_copies() -> list[Path]:
@@ -32,8 +30,8 @@ def list_copies() -> list[Path]:
 cluster = create_cluster("verify_accepts_copy_damaged_on_node", node_count=3)
 backup_directory = cluster.directory.parent / "backup"
 client = start_with_client(cluster)
-payer, seller = client.register_wallet("payer", 1_000), client.register_wallet("seller")
-payment = client.create_payment(payer, client.issue_allowance(payer, 1_000), 0, seller, 100)
+payer, seller = client.create_wallet("payer", 1_000), client.create_wallet("seller")
+payment = client.create_payment(payer, client.load_allowance(payer, 1_000), 0, seller, 100)
 follower = start_command(
     cluster,
     "backup",
@@ -56,7 +54,7 @@ for path in (cluster.directory / "node-0/data/packet-copies").iterdir() if not I
 follower.send_signal(signal.SIGCONT)
 require_condition(list_copies, 30, "a saved copy")
 follower.kill()
-cluster.destroy_cluster()
+cluster.close()
 exit_code = run_logged(cluster, "backup", "verify", backup_directory).returncode
 if exit_code and not IS_CONTROL:
     report_violations([])
@@ -65,7 +63,7 @@ cluster = FaultCluster(
     OFFPAY, cluster.directory.parent / "new", BASE_PORT + 40, 1, 1, restore_arguments=arguments
 )
 cluster.start_cluster()
-client = TicketClient(cluster, os.devnull)
+client = ScriptClient(cluster)
 is_settled = wait_until(lambda: get_balance(client, seller) == 100, 35)
 report_violations(
     [f"verify exited with {exit_code}, and the pending payment is lost"] * (not is_settled)

@@ -2,22 +2,15 @@
 
 import re
 
-from support.command_support import (
-    IS_CONTROL,
-    create_cluster,
-    log_problems,
-    require_condition,
-    start_with_client,
-)
-from support.fault_harness import run_logged
-from support.harness import poll_verdict, report_violations
-from support.operations_support import start_command
-from support.regression_support import add_node
+from support.clients import poll_verdict, start_with_client
+from support.clusters import create_cluster, log_problems, run_logged, start_command
+from support.harness import IS_CONTROL, report_violations, require_condition
+from support.procedures import add_node
 
 cluster = create_cluster("zone-loss-during-move")
 client = start_with_client(cluster)
-payer, payee = client.register_wallet("payer", 10_000), client.register_wallet("payee")
-allowance = client.issue_allowance(payer, 10_000)
+payer, payee = client.create_wallet("payer", 10_000), client.create_wallet("payee")
+allowance = client.load_allowance(payer, 10_000)
 add_node(cluster, "zone0")
 process = start_command(cluster, "topology", "remove", "node-0")
 require_condition(

@@ -1,1 +1,1 @@
-"""Clusters, clients and faults for the expected failures."""
+"""Adapts the harness in tools/history-check to short scripts with their own layouts and faults."""

@@ -1,11 +1,11 @@
-"""Operator procedures and observations that only the scripts in regressions/ use."""
+"""Operator procedures and observations."""
 
 import shutil
 from pathlib import Path
 
-from support.fault_harness import FaultCluster, run_logged
-from support.harness import Client, Payment, report_violations, wait_until
-from support.history_support import ProxiedCluster, delete_recovery_records, require_condition
+from support.clients import Payment, ScriptClient
+from support.clusters import FaultCluster, delete_recovery_records, run_logged
+from support.harness import report_violations, require_condition, wait_until
 
 
 def add_node(cluster: FaultCluster, zone: str) -> None:
@@ -57,15 +57,7 @@ def export_backup(cluster: FaultCluster, backup_directory: Path) -> None:
         report_violations(["an export-only shard cannot be backed up"])
 
 
-def set_link_mode(cluster: ProxiedCluster, name: str, mode: int) -> None:
-    """Sets both directions of every link of the server name."""
-    index = cluster.servers.index(name)
-    for peer_index in range(len(cluster.servers)):
-        cluster.link_modes[16 * index + peer_index] = mode
-        cluster.link_modes[16 * peer_index + index] = mode
-
-
-def count_settled(client: Client, payments: list[Payment], gateway: int = 0) -> int:
+def count_settled(client: ScriptClient, payments: list[Payment], gateway: int = 0) -> int:
     """Reads the ledger feed, so it uploads nothing."""
     settled_ids, cursor, has_more = set(), "0", True
     while has_more:

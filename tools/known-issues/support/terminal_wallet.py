@@ -8,28 +8,16 @@ import re
 import subprocess
 import sys
 from pathlib import Path
+from typing import Any
 
-from support.fault_harness import OFFPAY, FaultCluster
-from support.harness import RUN_DIRECTORY, Client, create_run_directory, log_message
+from support.clients import ScriptClient
+from support.clusters import FaultCluster
+from support.harness import OFFPAY, RUN_DIRECTORY, log_message
 
-IS_CONTROL = os.environ.get("CONTROL") == "1"
-BASE_PORT = int(os.environ.get("BASE_PORT", 16000))
 LIBRARY_DIRECTORY = Path(OFFPAY).resolve().parent.parent / "lib"
 
 
-def start_new_cluster(name, **layout):
-    """Returns the run directory and a running cluster. A restore uses the 40 ports after the
-    cluster's 40.
-    """
-    directory = create_run_directory(name + "_control" * IS_CONTROL)
-    cluster = FaultCluster(
-        OFFPAY, directory / "cluster", BASE_PORT, **{"gateway_count": 1, **layout}
-    )
-    cluster.start_cluster()
-    return directory, cluster
-
-
-def build_java_command(source_name, *arguments, options=()):
+def build_java_command(source_name: str, *arguments: object) -> list[str]:
     """Returns the command that runs the single-file program source_name, which is beside the
     script.
     """
@@ -37,7 +25,6 @@ def build_java_command(source_name, *arguments, options=()):
         "java",
         "-Xmx1g",
         "-XX:+UseSerialGC",
-        *options,
         "-cp",
         f"{LIBRARY_DIRECTORY}/*",
         str(Path(sys.argv[0]).resolve().parent / source_name),
@@ -52,7 +39,14 @@ class TerminalWallet:
 
     max_heap = "512m"
 
-    def __init__(self, cluster, reference, deposit=None, load=None, clock_offset=None):
+    def __init__(
+        self,
+        cluster: FaultCluster,
+        reference: str,
+        deposit: int | None = None,
+        load: int | None = None,
+        clock_offset: str | None = None,
+    ) -> None:
         self.cluster, self.reference, self.clock_offset = cluster, reference, clock_offset
         self.directory = cluster.directory.parent / reference
         self.wallet_id = self.call_bank(
@@ -78,12 +72,10 @@ class TerminalWallet:
         if load:
             self.read_json("load", load)
 
-    def call_bank(self, *arguments):
-        return Client(self.cluster, self.directory.parent / "history.jsonl").require_success(
-            0, *arguments
-        )
+    def call_bank(self, *arguments: object) -> Any:
+        return ScriptClient(self.cluster).require_success(0, *arguments)
 
-    def start_command(self, command, *arguments):
+    def start_command(self, command: str, *arguments: object) -> subprocess.Popen[str]:
         # A class data archive halves the start-up time of each command.
         archive = RUN_DIRECTORY / "wallet-classes.jsa"
         flag = "SharedArchiveFile" if archive.exists() else "ArchiveClassesAtExit"
@@ -113,7 +105,9 @@ class TerminalWallet:
             stderr=subprocess.PIPE,
         )
 
-    def run_command(self, command, *arguments, input_text=""):
+    def run_command(
+        self, command: str, *arguments: object, input_text: str = ""
+    ) -> subprocess.CompletedProcess[str]:
         process = self.start_command(command, *arguments)
         try:
             output, errors = process.communicate(input_text, timeout=180)
@@ -121,7 +115,9 @@ class TerminalWallet:
             process.kill()
         return subprocess.CompletedProcess(process.args, process.returncode, output, errors)
 
-    def run_logged(self, command, *arguments, input_text=""):
+    def run_logged(
+        self, command: str, *arguments: object, input_text: str = ""
+    ) -> subprocess.CompletedProcess[str]:
         result = self.run_command(command, *arguments, input_text=input_text)
         lines = [
             re.sub(r"OFFPAY:[^\s\"]+", "OFFPAY:...", " ".join(line.split()))
@@ -136,7 +132,7 @@ class TerminalWallet:
         )
         return result
 
-    def read_json(self, command, *arguments, input_text=""):
+    def read_json(self, command: str, *arguments: object, input_text: str = "") -> Any:
         result = self.run_command(command, "--json", *arguments, input_text=input_text)
         if result.returncode:
             raise RuntimeError(
@@ -145,18 +141,18 @@ class TerminalWallet:
             )
         return json.loads(result.stdout)
 
-    def create_request(self, amount, *arguments):
+    def create_request(self, amount: object, *arguments: object) -> Any:
         return self.read_json("request", amount, *arguments)["message"]
 
-    def pay_request(self, request):
+    def pay_request(self, request: str) -> Any:
         return self.read_json("pay", "--yes", request)["message"]
 
-    def sell_to(self, payer, amount):
+    def sell_to(self, payer: "TerminalWallet", amount: object) -> Any:
         """Runs request, pay and accept, and returns the JSON output of accept."""
         return self.read_json("accept", payer.pay_request(self.create_request(amount)))
 
-    def export_bundle(self):
+    def export_bundle(self) -> Any:
         return self.read_json("relay export")
 
-    def read_bank_funds(self):
+    def read_bank_funds(self) -> Any:
         return self.call_bank("GET", f"/v1/bank/wallets/{self.wallet_id}")["funds"]
