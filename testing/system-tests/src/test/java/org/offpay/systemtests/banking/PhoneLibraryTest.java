@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -45,6 +46,12 @@ import org.offpay.protocol.WalletKey;
 import org.offpay.protocol.crypto.PortableCryptoProvider;
 import org.offpay.protocol.crypto.SecretBytes;
 import org.offpay.protocol.crypto.SigningKey;
+import org.offpay.radio.PurchaseListener;
+import org.offpay.radio.PurchaseResult;
+import org.offpay.radio.Radio;
+import org.offpay.radio.RadioThread;
+import org.offpay.radio.RelaySchedule;
+import org.offpay.radio.SaleTerms;
 import org.offpay.relay.RelayOptions;
 import org.offpay.relay.store.RelayStore;
 import org.offpay.sdk.OffpayPhone;
@@ -243,6 +250,45 @@ class PhoneLibraryTest {
                   .doesNotThrowAnyException());
     }
     TestCluster.waitUntilAsserted(() -> assertThat(readBalance(shop)).isEqualTo(200));
+  }
+
+  @Test
+  void createRadio_saleThenRelaying_bringsTheSellerHerReceipt() throws Exception {
+    OffpayPhone buyer = createBuyer(100);
+    OffpayPhone seller = createSeller();
+    PairedRadioAdapter adapter = new PairedRadioAdapter();
+    CompletableFuture<PurchaseResult> purchase = new CompletableFuture<>();
+    CompletableFuture<OffpayPhone.TransferResult> contact = new CompletableFuture<>();
+    PurchaseListener screen =
+        new PurchaseListener() {
+          @Override
+          public void onOffer(Offer offer) {
+            offer.confirm();
+          }
+
+          @Override
+          public void onResult(PurchaseResult result) {
+            purchase.complete(result);
+          }
+        };
+    try (RadioThread thread = new RadioThread(contact::completeExceptionally);
+        Radio buyerRadio = buyer.createRadio(adapter, thread, result -> {});
+        Radio sellerRadio = seller.createRadio(adapter.getPeer(), thread, contact::complete)) {
+      sellerRadio.startSelling(SaleTerms.forPrice(40), (acceptance, result) -> {});
+      buyerRadio.startPurchase(
+          Radio.createStallCode(seller.getWallet()), TestCluster.TIMEOUT, screen);
+      assertThat(purchase)
+          .succeedsWithin(TestCluster.TIMEOUT)
+          .returns(PurchaseResult.Status.PAID, PurchaseResult::status);
+
+      buyer.synchronize();
+      buyerRadio.startRelaying(RelaySchedule.MAINS);
+      sellerRadio.startRelaying(RelaySchedule.MAINS);
+
+      assertThat(contact).succeedsWithin(TestCluster.TIMEOUT);
+    }
+    assertThat(contact.get().decidedPayments()).hasSize(1);
+    assertThat(seller.getWallet().getSummary().received().settled()).isEqualTo(40);
   }
 
   @Test
