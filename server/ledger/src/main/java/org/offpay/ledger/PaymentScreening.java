@@ -9,8 +9,8 @@ import java.util.BitSet;
  *     serial. No other allowance will ever cover it, so a log entry can omit both fields.
  * @param decidedIndexes payments whose serial a live allowance has used
  * @param possibleCopyIndexes payments for whose serial the archive's files may hold a decision
- * @param decisions the packed decision of each copy of a recent payment, {@code
- *     Decision.packWithheld} for a payment past its deadline, and otherwise {@code Decision.NONE}
+ * @param decisions the packed decision of each copy of a recent payment, and otherwise {@code
+ *     Decision.NONE}
  */
 public record PaymentScreening(
     BitSet matchingIndexes, BitSet decidedIndexes, BitSet possibleCopyIndexes, long[] decisions) {}
