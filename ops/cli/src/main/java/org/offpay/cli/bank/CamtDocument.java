@@ -36,7 +36,6 @@ import jakarta.xml.bind.JAXBException;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.time.OffsetDateTime;
-import java.time.format.DateTimeFormatter;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -69,13 +68,9 @@ record CamtDocument(SnapshotRow wallet, Currency currency, StatementPeriod perio
     return entry.balanceChange() + entry.escrowChange();
   }
 
-  /** Returns an id that is the same for each export of this wallet and these days. */
+  /** Returns an id that is the same for each export of this wallet and period. */
   String getStatementId() {
-    return String.join(
-        "-",
-        wallet.wallet().toString(),
-        period.firstDay().format(DateTimeFormatter.BASIC_ISO_DATE),
-        period.lastDay().format(DateTimeFormatter.BASIC_ISO_DATE));
+    return wallet.wallet() + "-" + period.formatName();
   }
 
   String formatPage(CamtPage page) {

@@ -95,7 +95,7 @@ record CamtExport(BankSession bank, Snapshot snapshot, StatementPeriod period, P
       long retainedFromMillis =
           System.currentTimeMillis() - bank.policy().policy().retentionMillis();
       if (page.truncated()
-          && (period.entries().cursor() != null || period.fromMillis() < retainedFromMillis)) {
+          && (period.isBusinessDay() || period.fromMillis() < retainedFromMillis)) {
         throw new IllegalArgumentException(
             "entries from " + period.firstDay() + " on are past retention; start at a later day");
       }

@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
+import java.time.format.DateTimeFormatter;
 import org.offpay.api.Validation;
 import org.offpay.api.day.BusinessDay;
 import org.offpay.api.history.StatementQuery;
@@ -52,6 +53,16 @@ record StatementPeriod(
         StatementQuery.of(null, Validation.MAX_BATCH_SIZE)
             .withTimeRange(fromMillis, toMillis)
             .withUntil(snapshot.feedCursor()));
+  }
+
+  boolean isBusinessDay() {
+    return entries.cursor() != null;
+  }
+
+  /** A business day has another name than the calendar day of its date, which has other entries. */
+  String formatName() {
+    String first = firstDay.format(DateTimeFormatter.BASIC_ISO_DATE);
+    return isBusinessDay() ? first : first + "-" + lastDay.format(DateTimeFormatter.BASIC_ISO_DATE);
   }
 
   OffsetDateTime toOffsetTime(long timeMillis) {

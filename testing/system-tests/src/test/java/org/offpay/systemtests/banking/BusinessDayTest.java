@@ -123,7 +123,7 @@ class BusinessDayTest {
 
   private void checkStatement(BusinessDay day) throws Exception {
     String date = day.date().replace("-", "");
-    Path file = directory.resolve(String.join("-", merchant.id().toString(), date, date, "1.xml"));
+    Path file = directory.resolve(String.join("-", merchant.id().toString(), date, "1.xml"));
     assertThat(
             evaluateXpath(
                 file,
