@@ -31,3 +31,21 @@ Sweeping is not the default, because a merchant's wallet may also hold her own d
 Prowide's `pw-iso20022` is the maintained Java model. It adds 61 MB to the distribution, so only the command has it, not the servers, and there is no
 endpoint for it. It ships no schema; the output was validated with `xmllint` against `camt.053.001.08.xsd`, which is not in the repository.
 Adding it changed which `commons-lang3` the command's `lib` directory got, and every node failed to start. That version is now pinned.
+
+## Timing
+
+One rough run: one node with 3 shards, one gateway and the command shared 3 cores of a busy machine. The ledger had 1,022,001 wallets, and
+the day 6.1 million events, of which 3.9 million were payments to 5,000 merchants, the largest with 1.4 million.
+
+| Step | Time |
+|---|---|
+| `import-wallets` of 1 million funded wallets, with account events and actors | 52 and 54 s |
+| 100,000 transfers by reference, in batches of 2,500 | 4.6 and 4.8 s |
+| `day close` | 2.7 s, with the command's start |
+| `day report` | 45 s |
+| The same with `--camt053`: 5,235 files, 5.6 GB | 220 s |
+| `day pay` | 52 s |
+| `feed read` of 300,000 events, without and with references | 8.2 and 10.1 s |
+
+The report and the payout each read the whole day, so 100 million events would take over 10 minutes at this rate. Shards could be summed
+in parallel; the client now asks for one page at a time.
