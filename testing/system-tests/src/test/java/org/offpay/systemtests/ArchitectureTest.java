@@ -73,7 +73,7 @@ class ArchitectureTest {
               "protocol ledger.api cluster transport ledgerclient api banking gateway client admin"),
           entry(
               "localcluster",
-              "protocol ledger.api cluster transport ledgerclient consensus api client admin"),
+              "protocol ledger.api io cluster transport ledgerclient consensus api client admin"),
           entry(
               "bench",
               "protocol crypto ledger.api cluster transport ledgerclient api client admin localcluster"),
