@@ -11,6 +11,7 @@ import java.util.stream.LongStream;
 import org.offpay.bench.check.HistoryChecker;
 import org.offpay.bench.check.LedgerModel;
 import org.offpay.bench.check.RunConditions;
+import org.offpay.bench.check.VerdictSignatures;
 import org.offpay.bench.check.ViolationCollector;
 import org.offpay.bench.history.AllowanceLog.Issue;
 import org.offpay.bench.history.BalanceRead;
@@ -96,8 +97,11 @@ public class SimulatedRun {
 
   public ViolationCollector checkHistory(RunConditions.Downtime... downtimes) {
     ViolationCollector violations = new ViolationCollector();
-    new HistoryChecker(simulate().createModel(downtimes), wallet -> true)
-        .checkHistory(verdict -> verdict.signature().equals(VALID_SIGNATURE), violations);
+    LedgerModel model = simulate().createModel(downtimes);
+    VerdictSignatures signatures =
+        new VerdictSignatures(history, verdict -> verdict.signature().equals(VALID_SIGNATURE));
+    signatures.verifyAhead(model.getResults()).join();
+    new HistoryChecker(model, wallet -> true).checkHistory(signatures, violations);
     HistoryChecker.checkSnapshots(history.snapshots(), history.sumDeposits(), violations);
     return violations;
   }

@@ -73,6 +73,8 @@ class PhoneBenchmarkTest {
     assertThat(activity.servers())
         .hasSize(6)
         .allSatisfy(server -> assertThat(server.userSeconds()).isPositive());
+    assertThat(activity.coreCount())
+        .isGreaterThanOrEqualTo(Runtime.getRuntime().availableProcessors());
     assertThat(activity.verificationCount()).isGreaterThan(report.traffic().newPaymentCount() / 2);
     assertThat(activity.signatureCount()).isGreaterThan(report.traffic().newPaymentCount() / 2);
     assertThat(report.formatSummary())

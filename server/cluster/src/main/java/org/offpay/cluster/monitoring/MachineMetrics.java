@@ -1,6 +1,7 @@
 package org.offpay.cluster.monitoring;
 
 import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.binder.MeterBinder;
@@ -52,6 +53,10 @@ final class MachineMetrics implements MeterBinder {
         "offpay.process.cpu.seconds",
         Tags.of("mode", "kernel"),
         () -> readProcessSeconds(12));
+    if (!Double.isNaN(tryRead(() -> readCpuRows().count()))) {
+      Gauge.builder("offpay.machine.cpus", () -> tryRead(() -> readCpuRows().count()))
+          .register(registry);
+    }
     COLUMNS_BY_MODE.forEach(
         (mode, columns) ->
             register(
@@ -103,18 +108,22 @@ final class MachineMetrics implements MeterBinder {
         / TICKS_PER_SECOND;
   }
 
-  /** Sums over the CPUs that this process may run on. */
   private static double readCpuSeconds(List<Integer> columns) throws IOException {
-    String[] status = readRows("/proc/self/status", "Cpus_allowed:").findFirst().orElseThrow();
-    BigInteger mask = new BigInteger(status[1].replace(",", ""), 16);
-    // The first line has the totals.
-    return readRows("/proc/stat", "cpu")
-            .skip(1)
-            .filter(row -> mask.testBit(Integer.parseInt(row[0].substring("cpu".length()))))
+    return readCpuRows()
             .flatMap(row -> columns.stream().map(column -> row[column]))
             .mapToLong(Long::parseLong)
             .sum()
         / TICKS_PER_SECOND;
+  }
+
+  /** Returns the lines of the CPUs that this process may run on. */
+  private static Stream<String[]> readCpuRows() throws IOException {
+    String[] status = readRows("/proc/self/status", "Cpus_allowed:").findFirst().orElseThrow();
+    BigInteger mask = new BigInteger(status[1].replace(",", ""), 16);
+    // The first line has the totals.
+    return readRows("/proc/stat", "cpu")
+        .skip(1)
+        .filter(row -> mask.testBit(Integer.parseInt(row[0].substring("cpu".length()))));
   }
 
   /** Splits the lines that start with {@code prefix}. */

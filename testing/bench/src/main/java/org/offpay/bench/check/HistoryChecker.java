@@ -4,12 +4,10 @@ import static org.offpay.bench.check.RunConditions.DEADLINE_TOLERANCE_MICROS;
 
 import java.util.List;
 import java.util.function.IntPredicate;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.offpay.bench.history.BalanceRead;
 import org.offpay.bench.history.History;
 import org.offpay.bench.history.SnapshotRead;
-import org.offpay.protocol.Verdict;
 
 /** Applies the checks to the history of one load generator. */
 public final class HistoryChecker {
@@ -43,8 +41,8 @@ public final class HistoryChecker {
   }
 
   /** Applies every check except 6, which needs the deposits of all generators. */
-  public void checkHistory(Predicate<Verdict> signatureVerifier, ViolationCollector violations) {
-    new VerdictCheck(model, signatureVerifier, violations).checkVerdicts();
+  public void checkHistory(VerdictSignatures signatures, ViolationCollector violations) {
+    new VerdictCheck(model, signatures, violations).checkVerdicts();
     new AllowanceCheck(model, violations).checkAllowances();
     ReadCheck readCheck = createReadCheck(history.timedReads().listReads());
     model.forEachMovement(readCheck);

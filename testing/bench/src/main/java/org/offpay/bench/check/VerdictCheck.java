@@ -3,7 +3,6 @@ package org.offpay.bench.check;
 import static org.offpay.bench.check.RunConditions.DEADLINE_TOLERANCE_MICROS;
 import static org.offpay.bench.check.RunConditions.SETTLEMENT_TIMEOUT_MICROS;
 
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.offpay.bench.history.HistoryClock;
 import org.offpay.bench.history.UploadLog;
@@ -17,16 +16,15 @@ final class VerdictCheck {
   private final LedgerModel model;
   private final PaymentResults results;
   private final PaymentTable payments;
-  private final Predicate<Verdict> signatureVerifier;
+  private final VerdictSignatures signatures;
   private final ViolationCollector violations;
   private final DelayCollector delays;
 
-  VerdictCheck(
-      LedgerModel model, Predicate<Verdict> signatureVerifier, ViolationCollector violations) {
+  VerdictCheck(LedgerModel model, VerdictSignatures signatures, ViolationCollector violations) {
     this.model = model;
     this.results = model.results;
     this.payments = model.history.plan().payments();
-    this.signatureVerifier = signatureVerifier;
+    this.signatures = signatures;
     this.violations = violations;
     delays = new DelayCollector(model);
   }
@@ -53,7 +51,7 @@ final class VerdictCheck {
       return;
     }
     Verdict verdict = Verdict.decode(encodedVerdict);
-    checkAuthenticity(payment, verdict);
+    checkAuthenticity(payment, verdict, signatures.verifyFirstVerdict(payment, verdict));
     if (!isOutcomePermitted(payment, verdict)) {
       boolean isValid = payments.getKind(payment) == PaymentKind.VALID;
       Check check = isValid ? Check.SETTLEMENT : Check.REJECTION;
@@ -117,12 +115,12 @@ final class VerdictCheck {
         deliveryMicros, shard -> results.isShardInvolved(payment, shard));
   }
 
-  private void checkAuthenticity(int payment, Verdict verdict) {
+  private void checkAuthenticity(int payment, Verdict verdict, boolean isSignatureValid) {
     Check check = verdict.isReceipt() ? Check.RECEIPT : Check.REJECTION;
     if (!verdict.subject().equals(model.history.packets().getSubject(payment))) {
       report(check, payment, "got a verdict on " + verdict.subject());
     }
-    if (!signatureVerifier.test(verdict)) {
+    if (!isSignatureValid) {
       report(check, payment, "got a verdict whose signature does not verify");
     }
   }
@@ -130,7 +128,7 @@ final class VerdictCheck {
   /** A rejection may be signed again under a newer key, and any payment may retire. */
   private void checkDivergent(UploadLog log, int upload, Verdict verdict) {
     int payment = log.getSchedule().getPayment(upload);
-    checkAuthenticity(payment, verdict);
+    checkAuthenticity(payment, verdict, signatures.verifyVerdict(verdict));
     Outcome firstOutcome = results.findOutcome(payment);
     if (verdict.outcome() == firstOutcome) {
       if (verdict.isReceipt()) {

@@ -71,7 +71,7 @@ final class ServerSampler {
     double verificationCount = 0;
     double signatureCount = 0;
     double handshakeCount = 0;
-    Map<String, Long> coreCountsByHost = new HashMap<>();
+    Map<String, Integer> coreCountsByHost = new HashMap<>();
     for (ServerSeries series : seriesByServer.values()) {
       if (series.server.isNode() || series.hasSeries(GATEWAY_SIGNATURES)) {
         verificationCount += series.sumIncreases("offpay_node_signatures_total");
@@ -85,21 +85,14 @@ final class ServerSampler {
       handshakeCount +=
           series.sumIncreases(
               "offpay_gateway_handshakes_total{listener=\"public\",result=\"completed\"");
-      // The first seconds precede most faults, which reset a machine's counters.
-      Sample early = series.findSample(5);
-      coreCountsByHost.merge(
-          meter.getHost(series.server),
-          Math.round(
-              sumMachineSeconds(early)
-                  / (early.seconds() - series.findSample(Double.NEGATIVE_INFINITY).seconds())),
-          Math::max);
+      coreCountsByHost.merge(meter.getHost(series.server), series.getCpuCount(), Math::max);
     }
     return new ServerActivity(
         seriesByServer.values().stream().map(series -> series.computeFigures(endSeconds)).toList(),
         Stream.of(ServerId.Kind.GATEWAY, ServerId.Kind.NODE)
             .flatMap(kind -> computeGroup(kind, endSeconds).stream())
             .toList(),
-        coreCountsByHost.values().stream().mapToInt(Long::intValue).sum(),
+        coreCountsByHost.values().stream().mapToInt(Integer::intValue).sum(),
         (long) verificationCount,
         (long) signatureCount,
         (long) handshakeCount);
@@ -158,12 +151,5 @@ final class ServerSampler {
             sumRates.applyAsDouble(ServerSeries.SENT_BYTES) / members.size(),
             sumRates.applyAsDouble(ServerSeries.DISK_BUSY_SECONDS) / members.size(),
             ServerSeries.computeStages(members)));
-  }
-
-  private static double sumMachineSeconds(Sample sample) {
-    return MODES.stream()
-        .map(ServerSeries::getMachineSeries)
-        .mapToDouble(sample::getIncrease)
-        .sum();
   }
 }

@@ -94,6 +94,11 @@ final class ServerSeries {
     samples.add(new Sample(seconds, kept));
   }
 
+  /** Returns 0 if the server does not report it. */
+  int getCpuCount() {
+    return lastValues.getOrDefault("offpay_machine_cpus", 0.0).intValue();
+  }
+
   boolean hasSeries(String name) {
     return increases.keySet().stream().anyMatch(series -> series.startsWith(name));
   }

@@ -47,7 +47,9 @@ final class RetryLoop {
       // Half of the limit follows the traffic, and half is spread evenly for failover.
       double share = (gatewaySampler.getProbability(gateway) + 1.0 / targets.size()) / 2;
       int limit = (int) Math.ceil(share * maxConnectionCount);
-      int callLimit = Math.max(1, limit / 4);
+      // Set-up has few uploads in flight, and thousands of calls.
+      int callLimit =
+          Math.max(1, profile.equals(ConnectionProfile.UNTIMED) ? limit * 7 / 8 : limit / 4);
       int uploadLimit = Math.max(1, limit - callLimit);
       Target target = targets.get(gateway);
       fastPools.add(new ConnectionPool(eventLoop, target, profile, false, uploadLimit, abandoned));

@@ -1,17 +1,20 @@
 package org.offpay.bench.load;
 
+import static java.util.Objects.requireNonNull;
 import static org.offpay.bench.check.RunConditions.SETTLEMENT_TIMEOUT_MICROS;
 import static org.offpay.bench.history.HistoryClock.MICROS_PER_SECOND;
 
 import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.Predicate;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.offpay.bench.check.Check;
 import org.offpay.bench.check.HistoryChecker;
 import org.offpay.bench.check.LedgerModel;
 import org.offpay.bench.check.RunConditions;
+import org.offpay.bench.check.VerdictSignatures;
 import org.offpay.bench.check.ViolationCollector;
 import org.offpay.bench.history.BalanceRead;
 import org.offpay.bench.history.History;
@@ -21,7 +24,6 @@ import org.offpay.bench.http.UploadOperation;
 import org.offpay.bench.plan.Plan;
 import org.offpay.bench.setup.ClusterFixture;
 import org.offpay.crypto.NativeCryptoProvider;
-import org.offpay.protocol.Verdict;
 import org.offpay.protocol.keys.BankKeys;
 
 /** Completes a history after the load, with the final ledger and a snapshot, and checks it. */
@@ -49,19 +51,28 @@ final class LedgerAudit {
   }
 
   private void completeAndCheck(long expiryMicros) throws InterruptedException {
+    AtomicReference<BankKeys> keys = new AtomicReference<>(fixture.getConnection().fetchKeys());
+    VerdictSignatures signatures =
+        new VerdictSignatures(
+            history,
+            verdict ->
+                requireNonNull(keys.get()).verifySignature(NativeCryptoProvider.INSTANCE, verdict));
+    CompletableFuture<Void> verification = signatures.verifyAhead(model.getResults());
     collectUnreadVerdicts();
 
     readFinalLedger(expiryMicros);
     if (fixture.getGenerator().isFirst()) {
       history.snapshots().add(fixture.takeSnapshot());
     }
-    BankKeys keys = fixture.getConnection().fetchKeys();
-    Predicate<Verdict> verifier =
-        verdict -> keys.verifySignature(NativeCryptoProvider.INSTANCE, verdict);
+    // A gateway may have learned of a new key since.
+    keys.set(fixture.getConnection().fetchKeys());
     fixture.measureStep(
         "checking payments",
         plan.payments().size(),
-        () -> createChecker().checkHistory(verifier, context.violations()));
+        () -> {
+          verification.join();
+          createChecker().checkHistory(signatures, context.violations());
+        });
     if (fixture.getGenerator().count() == 1) {
       long depositTotal = history.sumDeposits();
       HistoryChecker.checkSnapshots(history.snapshots(), depositTotal, context.violations());

@@ -49,10 +49,10 @@ public final class GeneratorWallets {
   private static final int MIN_CALLS_IN_FLIGHT = 128;
 
   /** A busy gateway batches for tens of milliseconds, so throughput needs many calls in flight. */
-  private static final int CALLS_IN_FLIGHT_PER_GATEWAY = 1_024;
+  private static final int CALLS_IN_FLIGHT_PER_GATEWAY = 2_048;
 
-  /** One client has this many connections for calls. */
-  private static final int MAX_CALLS_IN_FLIGHT = 3_000;
+  /** Each needs a connection, of which one client has about 10,000. */
+  private static final int MAX_CALLS_IN_FLIGHT = 8_000;
 
   /** Makes a phone's signatures and hints without a point multiplication for each request. */
   private record KeyPair(SecretBytes privateKey, byte[] publicKey) implements SigningKey {
