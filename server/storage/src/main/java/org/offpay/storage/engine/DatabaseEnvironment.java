@@ -22,8 +22,8 @@ public final class DatabaseEnvironment implements AutoCloseable {
   private static final int BLOOM_BITS_PER_KEY = 10;
   private static final int ROW_PARTITION_BYTES = 32 << 10;
 
-  /** Few cache shards, so that each can hold the unpartitioned filters of earlier releases. */
-  private static final int CACHE_SHARD_BITS = 2;
+  /** A shard of the cache must hold the unpartitioned filters of earlier releases. */
+  private static final long MIN_CACHE_SHARD_BYTES = 64L << 20;
 
   /**
    * Merges sorted runs of similar size as soon as there are four. By default they would wait for a
@@ -69,7 +69,9 @@ public final class DatabaseEnvironment implements AutoCloseable {
   }
 
   public DatabaseEnvironment(long blockCacheBytes) {
-    blockCache = new LRUCache(blockCacheBytes, CACHE_SHARD_BITS);
+    long shardCount = Math.max(1, blockCacheBytes / MIN_CACHE_SHARD_BYTES);
+    blockCache =
+        new LRUCache(blockCacheBytes, Long.numberOfTrailingZeros(Long.highestOneBit(shardCount)));
     for (ColumnFamily table : ColumnFamily.values()) {
       tableOptions.put(table, createTableOptions(table));
     }
