@@ -239,14 +239,6 @@ public final class Ledger {
     return decisions;
   }
 
-  /**
-   * Returns whether a live allowance has the id and the key of the signed payment at {@code
-   * paymentOffset}, and covers its serial. Reads only memory, and does not wait for the lock.
-   */
-  public boolean isCoveredByLiveAllowance(byte[] bytes, int paymentOffset) {
-    return shard.resident.allowances.isCovered(new PaymentView(bytes).moveToOffset(paymentOffset));
-  }
-
   /** Returns whether the wallet has used the command's sequence, so that it issues nothing new. */
   public boolean isSequenceUsed(IssueAllowance command) {
     return command.authorization().requestSequence()

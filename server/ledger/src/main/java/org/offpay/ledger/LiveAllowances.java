@@ -5,7 +5,6 @@ import static org.offpay.ledger.RecordTable.NO_ADDRESS;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.locks.StampedLock;
 import java.util.function.ToIntBiFunction;
 import org.jspecify.annotations.Nullable;
 import org.offpay.ledger.api.AllowanceTerms;
@@ -14,10 +13,7 @@ import org.offpay.ledger.api.Limits;
 import org.offpay.ledger.store.RowStore;
 import org.offpay.protocol.WalletId;
 
-/**
- * The allowances that hold escrow, outside the heap, with their usage written behind. All methods
- * but {@link #isCovered} need the ledger's lock.
- */
+/** The allowances that hold escrow, outside the heap, with their usage written behind. */
 final class LiveAllowances {
   static final int PREFETCH_COUNT = RecordTable.PREFETCH_COUNT;
 
@@ -27,9 +23,6 @@ final class LiveAllowances {
   private final RowStore rows;
   private final RecordTable[] tables = new RecordTable[selectTable(Limits.MAX_SERIAL_COUNT) + 1];
   private final long[] prefetchedWallets = new long[PREFETCH_COUNT];
-
-  /** Excludes {@link #isCovered} while records are added, moved or removed. */
-  private final StampedLock structureLock = new StampedLock();
 
   LiveAllowances(RowStore rows, TableMemory memory) {
     this.rows = rows;
@@ -102,17 +95,6 @@ final class LiveAllowances {
     return null;
   }
 
-  /** Returns whether an allowance with the payment's id and key covers its serial. Thread-safe. */
-  boolean isCovered(PaymentView payment) {
-    long stamp = structureLock.readLock();
-    try {
-      AllowanceRow row = find(payment.getPayer(), payment.getSerial());
-      return row != null && row.matches(payment);
-    } finally {
-      structureLock.unlockRead(stamp);
-    }
-  }
-
   /** Loads the allowances of up to {@link #PREFETCH_COUNT} payers into the CPU's cache. */
   void prefetchRows(PaymentView payments, int fromIndex, int toIndex) {
     for (int index = fromIndex; index < toIndex; index++) {
@@ -124,14 +106,9 @@ final class LiveAllowances {
   }
 
   AllowanceRow add(AllowanceTerms terms) {
-    long stamp = structureLock.writeLock();
-    try {
-      AllowanceRow row = insertRow(terms, RecordTable::addRecord);
-      markDirty(row);
-      return row;
-    } finally {
-      structureLock.unlockWrite(stamp);
-    }
+    AllowanceRow row = insertRow(terms, RecordTable::addRecord);
+    markDirty(row);
+    return row;
   }
 
   /** Removes the allowance with {@code terms}, and returns its final usage. */
@@ -139,12 +116,7 @@ final class LiveAllowances {
     AllowanceRow row = get(terms.wallet().value(), terms.firstSerial());
     byte[] usage = row.encodeUsage();
     rows.writeDeferred(createUsageKey(row), null);
-    long stamp = structureLock.writeLock();
-    try {
-      tables[selectTable(row.serialCount)].removeRecord(row.address);
-    } finally {
-      structureLock.unlockWrite(stamp);
-    }
+    tables[selectTable(row.serialCount)].removeRecord(row.address);
     return usage;
   }
 
@@ -158,12 +130,7 @@ final class LiveAllowances {
   }
 
   void close() {
-    long stamp = structureLock.writeLock();
-    try {
-      listTables().forEach(RecordTable::close);
-    } finally {
-      structureLock.unlockWrite(stamp);
-    }
+    listTables().forEach(RecordTable::close);
   }
 
   private AllowanceRow insertRow(

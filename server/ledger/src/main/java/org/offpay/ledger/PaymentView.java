@@ -36,11 +36,7 @@ final class PaymentView {
   }
 
   PaymentView moveTo(int index) {
-    return moveToOffset(index * Decision.PAYMENT_LENGTH);
-  }
-
-  PaymentView moveToOffset(int paymentOffset) {
-    offset = paymentOffset;
+    offset = index * Decision.PAYMENT_LENGTH;
     return this;
   }
 

@@ -62,11 +62,11 @@ class ResidentStateTest {
   }
 
   @Test
-  void isCoveredByLiveAllowance_otherIdKeyOrSerialOrReleased_isFalse() {
+  void screenPayments_otherIdKeyOrSerialOrReleased_doesNotMatch() {
     AllowanceTerms terms = shard.issueAllowance(shard.createWallet(100), 100);
     byte[] payment = TestPayment.create(terms, 0, terms.wallet(), 5).bytes();
 
-    assertThat(isCovered(payment)).isTrue();
+    assertThat(isMatching(payment)).isTrue();
     for (int offset :
         new int[] {
           PaymentLayout.ALLOWANCE_ID_OFFSET + 15,
@@ -76,14 +76,13 @@ class ResidentStateTest {
         }) {
       byte[] changed = payment.clone();
       changed[offset] ^= 1;
-      assertThat(isCovered(changed)).as("offset %d", offset).isFalse();
+      assertThat(isMatching(changed)).as("offset %d", offset).isFalse();
     }
     shard.advanceTo(terms.uploadDeadlineMillis() + 1);
-    assertThat(isCovered(payment)).isFalse();
+    assertThat(isMatching(payment)).isFalse();
   }
 
-  private boolean isCovered(byte[] payment) {
-    byte[] padded = ByteBuffer.allocate(3 + payment.length).put(3, payment).array();
-    return shard.ledger.isCoveredByLiveAllowance(padded, 3);
+  private boolean isMatching(byte[] payment) {
+    return new TestPayment(payment).screenOn(shard.ledger).matchingIndexes().get(0);
   }
 }
