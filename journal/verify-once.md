@@ -9,7 +9,7 @@ payer's shard sees every copy anyway, so it can deduplicate without one. The pri
 1. **Cryptography on the gateways** (0.7.0, d6926b7).
 2. **On the leader, behind a table of decisions** (chosen).
 3. **Only copies skip it:** the gateway asks the shard first, and verifies and signs what is new. Not built. It was the fallback if 1 won at the peak. It
-   adds a dispatch and a round trip to each new payment, about 75 ms, where 2 adds 14, and leaves the signing keys on the gateways.
+   adds a dispatch and a round trip to each new payment, an estimated 75 ms, where 2 adds 14, and leaves the signing keys on the gateways.
 
 ## Measurements
 
@@ -26,14 +26,37 @@ expiry margin, **one run each**, so differences of a few percent mean nothing. E
 | | Leader | 32.1 + 12.1 | 44.2 | 94 / 368 | 112,000 | 112,000 |
 
 The peak is a draw in CPU, and the gateways win 14 ms of its median: the leader verifies a whole dispatch period's burst after it arrives, whereas a gateway
-verified most of it while waiting. A shorter period should return that. The late storm, which is six of seven uploads overall, costs 43%. So the leader wins.
+verified most of it while waiting. A shorter period should return that. The late storm costs 43%, and six of seven uploads overall are such copies. So the leader wins.
 
 The fears did not come true. No run had an election without a fault. The nodes' longest collection pause was 30 ms against 27, with half as many more of them. The worst
 second after the kill had a p99 of 623 ms against 559. Dropping `PerMethodTrapLimit=0` from the nodes doubled their compiler's time, from 1.0 to 1.9 us, together with the new code.
 
+### Hard cases
+
+The same kind of machine and again one run each, with 059b43df, which also has cheaper top-ups and the new load generator. Every run passed every check.
+The host withheld CPU in the rows marked *, about 5 to 12% of the machine over the whole run, so their CPU is high.
+
+| Workload | Design | Gateways + nodes | p50 / p99, ms | Worst second's p99, ms |
+|---|---|--:|--:|--:|
+| `national-late`, one node killed for 25 s | Gateways * | 66.1 + 39.7 | 173 / 3,015 | 4,820; over 1 s for 9 s |
+| | Leader * | 39.7 + 16.3 | 136 / 515 | 622 |
+| `national-late` with 10 million settled payments, a leader wiped | Leader | 34.0 + 39.5 | 109 / 447 | 503 |
+| The peak at 60,000/s for 10 s, 30% of the payments forged | Gateways * | 159.7 + 27.5 | 151 / 496 | 551 |
+| | Leader | 71.9 + 124.6 | 188 / 655 | 775 |
+| The default storm for 15 s, 12 nodes and 30 gateways, 55,000 wallets | Leader | 68.4 + 71.1 | 86 / 144 | 175 |
+
+- The default storm had 1.01 verifications and 1.04 signatures for each payment, invalid ones included. A third of its CPU was the compilers of 42 new processes.
+- A new leader signs the old copies that it gets: 670,000 after the kill, which took 3 us an upload and does not show in the p99.
+- **Forgeries cost 5% more CPU than before,** at least, and 37 ms more at the median, because each now travels to its shard. They caused no election. Junk aimed at
+  a single shard was not measured, because the load generator cannot aim it; `VerdictServiceTest` checks only its order and refusal.
+- Filling the table from disk makes two reads for each record. It took 4.6 us an upload while the wiped node returned. Reading ranges of the archive would remove most of them.
+
+A rolling upgrade from 0.7.0 (3 nodes, 2 gateways, then `keys share`) passed every check of 0.7.0's load generator at 1,000 uploads/s, with copies that spanned the
+upgrade, and a full audit. Its slowest upload took 1.0 s on a busy machine.
+
 ### Where the time goes
 
-Thread CPU in us for each upload. The limit is 24 us at the peak, and about 6 late, where opening the packets without tickets is half of it.
+Thread CPU in us for each upload. The limit is 24 us at the peak, and about 8 late, both calculated. Opening the packets without tickets is 3.5 of each.
 
 | Threads | Peak, gateways | Peak, leader | Late, gateways | Late, leader |
 |---|--:|--:|--:|--:|
@@ -50,7 +73,7 @@ The stages' p50 / p99 at the peak, as histogram bounds in ms: waiting to be open
 call: verification 15 / 30, entry queue 10 / 30, commit 5 / 20, apply 2 / 30, signing 10 / 20. In 0.7.0 the call took 30 / 100.
 
 The targets, a quarter of the CPU late and 55% at the peak, are not met. What is left of a late upload is the phone: its connection and datagrams take 21 us of the 44,
-and its top-up about 7. At the peak a new payment's cryptography takes 38 us on a busy machine, against a roofline of 25 to 27 on the idle one.
+and its top-up roughly 7. At the peak a new payment's cryptography takes 38 us on a busy machine, against a roofline of 25 to 27 on the idle one.
 
 ## Decisions within the design
 
@@ -80,6 +103,6 @@ a node with an older ring, the gateway must repeat the call. The node must check
 signing key id below its active one. Service 2, which takes verified payments, must then be refused. The settlement benchmark uses it too.
 
 **One intake.** A call's answers are `DEFERRED`, refused or final for each payment, and need no sender state. The gateway's own cache now saves only the opening and
-the transfer, about 10 us of 44.
+the transfer, an estimated 10 us of 44.
 
 Followers answer nothing. With three nodes, and one of them down, the leaders were not the limit.
