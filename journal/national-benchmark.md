@@ -42,6 +42,15 @@ Each second's p99 was 1.0 s on a healthy cluster, which fits the first timeout o
 1.6 s while the site was silent; and no higher at its return. Traces of a small run showed one cause of the peak: the shipped client repeated a datagram to the silent
 gateway, with a timeout that answers in progress had doubled. `79e5cbc5` changed that after this run.
 
+A second run, at `e923524e` on another such VM, has that change among others, and passed with 66 exemptions:
+
+| Run | Phones/s | p50 / p99 / max, s | p99 at the loss / while silent, s | CPU / limit, s | Steal | Set-up + checks, s |
+|---|--:|--:|--:|--:|--:|--:|
+| `ed9bce78` | 2,875 | 0.46 / 1.63 / 18.5 | 6.7 / 1.6 | 1,529 / 411 | 3% | 220 + 84 |
+| `e923524e` | 2,850 | 0.46 / 1.58 / 10.0 | 5.2 / 1.2 | 1,616 / 360 | 0% | 164 + 72 |
+
+The p99 of the whole run meets 2 s. That of three seconds around the loss does not (5.2, 3.6 and 2.2 s), and its remaining cause was not traced.
+
 ## Decisions
 
 | Question | Chosen | Rejected |
@@ -59,7 +68,7 @@ for 143 lost payments. With it, the merge passed and exempted those 143.
 
 ## Set-up and checks
 
-CPU for each item in the run above, and what that predicts for `national-phones.json` on 216 server cores and 12 generators of 8. **The full size has not been run.**
+CPU for each item in the first run, and what that predicts for `national-phones.json` on 216 server cores and 12 generators of 8. **The full size has not been run.**
 
 | Step | Seconds here | Generator, us | Servers, us | Items at full size | Predicted s | Bound by |
 |---|--:|--:|--:|--:|--:|---|
@@ -72,6 +81,8 @@ CPU for each item in the run above, and what that predicts for `national-phones.
 | Verifying verdicts and checking | 33 | 65 | | 78 million | 60 | Generators |
 
 That is 362 s. Two changes followed: twice as many allowance calls are in flight, and verdicts are verified while the snapshots are read.
+In the second run, issuing took 67 s instead of 134, and all checks 72 s instead of 84. Registering, funding and issuing cost its servers more: 128, 279 and 466 us.
+With those costs on servers that are half busy, the prediction is 30 + 43 + 50 + 78 + 14 + 90 + 10 = **315 s**. Faults that only the merge knows add a snapshot or two, of about 35 s each.
 Earlier, deriving public keys by point addition took registration from 134 to 26 us of generator CPU a wallet (cold JVMs on a shared machine).
 
 The generator and its proxies used 1.1 ms for each phone and its 40 uploads, so 25,000 phones a second need about 27 of the 96 cores.
