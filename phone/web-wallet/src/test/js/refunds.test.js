@@ -1,4 +1,4 @@
-/** Refunds while a payer's shard is down. */
+/** Refunds while a payer's shard is down, or the bank issues no allowances. */
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
@@ -44,4 +44,21 @@ test("synchronizeWallet_loadQueuedDuringAnUnavailableRefund_precedesTheNextRefun
   await Promise.allSettled([synchronizeWallet(payee)]);
 
   assert.deepEqual(writes.slice(0, 2), ["refund", "load"]);
+});
+
+test("synchronizeWallet_loadRefusedAsOverloaded_paysRefundsAndLaterLoadsOnce", async () => {
+  const { simulation, payee } = await queueTwoRefunds();
+  let isFull = true;
+  simulation.network = async (target, _options, forward) =>
+    isFull && target.endsWith("/allowances")
+      ? Response.json({ code: "overloaded" }, { status: 429 })
+      : forward();
+  await queueLoad(payee, 50);
+
+  await assert.rejects(synchronizeWallet(payee), /busy/);
+  assert.equal((await simulation.getBankAccount(payee)).balance, OPENING_BALANCE);
+
+  isFull = false;
+  await synchronizeWallet(payee);
+  assert.equal((await simulation.getBankAccount(payee)).balance, OPENING_BALANCE - 50);
 });

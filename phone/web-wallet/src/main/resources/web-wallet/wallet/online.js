@@ -75,7 +75,11 @@ export function unloadAllowances(store) {
 async function synchronizeAccount(store, session) {
   await session.readForgottenPayments();
   // These need only the wallet's own shard, so they precede the rest of the statement.
-  await finishLoad(store, session);
+  const loadError = await finishLoad(store, session).catch((/** @type {unknown} */ error) => {
+    // A bank without memory for allowances may answer so for days.
+    if (error instanceof GatewayError && error.problem.code === "overloaded") return error;
+    throw error;
+  });
   await refreshTicketBooks(store);
   // Each failed refund takes a gateway's timeout, which a load must not wait for again.
   const finishNewLoad = async () => {
@@ -100,4 +104,5 @@ async function synchronizeAccount(store, session) {
   if (hasPaid) await session.exchangeMessages();
   await exchangeDeclines(store);
   if (shardError) throw shardError;
+  if (loadError) throw loadError;
 }

@@ -73,7 +73,7 @@ record BankWrite(long sequence, Operation<?> operation) {
         new StoredAccount(device, rows).storeIssuedAllowance(answer.signedAllowance());
       }
       new TicketBooks(device, rows).storeBook(answer);
-      // A write is stored with the latest sequence, and no other is stored until it is answered.
+      // A load is stored with the latest sequence, which does not change until it is answered.
       if (Schema.UNGUARDED_LOAD_SEQUENCE.find(rows).equals(Schema.REQUEST_SEQUENCE.find(rows))) {
         Schema.ALLOWANCES.put(rows, id, Schema.ALLOWANCES.get(rows, id).withoutUnloading());
       }

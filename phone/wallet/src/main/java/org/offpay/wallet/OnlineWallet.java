@@ -254,7 +254,7 @@ public final class OnlineWallet {
   }
 
   private RefundResult sendNewRefund(RefundRequest request) throws IOException {
-    writes.resumeAfterStatus();
+    writes.resumeBeforeRefund();
     if (!wallet.findPayment(request.paymentId()).isPresent()) {
       // Without its record, a reply that arrives later would pay for a sale with refunded money.
       askBank(Goal.EVERYTHING).requireAnswer();
@@ -294,7 +294,8 @@ public final class OnlineWallet {
     }
     UnavailableShards unavailable = new UnavailableShards();
     SyncResult.ResumedWrite resumedWrite = writes.resumeAllWrites(unavailable);
-    if (resumedWrite != SyncResult.ResumedWrite.NONE) {
+    if (resumedWrite != SyncResult.ResumedWrite.NONE
+        && resumedWrite != SyncResult.ResumedWrite.POSTPONED) {
       // A load may have signed unloads, and a copy of this wallet may have used its allowance.
       exchangeEverything(carrier, changed).requireAnswer();
     }

@@ -103,7 +103,7 @@ final class Schema {
       new WalletTable<>(
           27, key -> key.getBytes(UTF_8), UnreportedAnswer::encode, UnreportedAnswer::readFrom);
 
-  // Unanswered like UNANSWERED_WRITE, which they have left because a shard was unavailable.
+  // Unanswered like UNANSWERED_WRITE, which holds a load, or which they left for a shard outage.
   static final WalletTable<BankWrite, BankWrite> DEFERRED_REFUNDS =
       new WalletTable<>(42, BankWrite::encodeIdentity, BankWrite::encode, BankWrite::readFrom);
 

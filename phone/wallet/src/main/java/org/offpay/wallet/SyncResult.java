@@ -32,6 +32,8 @@ public record SyncResult(
   public enum ResumedWrite {
     NONE,
     COMPLETED,
-    REFUSED
+    REFUSED,
+    /** The bank has no capacity for the load. The next synchronization sends it again. */
+    POSTPONED
   }
 }

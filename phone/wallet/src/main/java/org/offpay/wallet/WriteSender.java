@@ -22,7 +22,7 @@ import org.offpay.wallet.BankWrite.Operation;
 import org.offpay.wallet.WalletException.Code;
 import org.offpay.wallet.store.StoreTransaction;
 
-/** Sends writes to the bank one at a time, each exactly once across lost answers and crashes. */
+/** Sends writes to the bank, each exactly once across lost answers and crashes. */
 record WriteSender(
     Device device, WalletClient client, PaymentUploader uploader, FundsReader fundsReader) {
   /** Reads the balance, and stores the bank's terms and allowances. */
@@ -61,7 +61,7 @@ record WriteSender(
             ? unreported.map(answer -> (BankWrite.Refund) answer.write().operation())
             : device.store().runTransaction(rows -> findOpenRefund(rows, request));
     if (open.isPresent()) {
-      resumeAfterStatus();
+      resumeBeforeRefund();
       return Optional.of(answerType.cast(sendNew(rows -> open.get(), 0, RefundResult.class)));
     }
     return Optional.empty();
@@ -100,6 +100,23 @@ record WriteSender(
     resumeUnansweredWrite();
   }
 
+  /** As {@link #resumeAfterStatus}, but a load that the bank has no capacity for stays stored. */
+  void resumeBeforeRefund() throws IOException {
+    try {
+      resumeAfterStatus();
+    } catch (ApiException e) {
+      if (!findUnansweredWrite().filter(write -> isPostponedLoad(write, e)).isPresent()) {
+        throw e;
+      }
+    }
+  }
+
+  /** A bank without memory for allowances may answer so for days. */
+  private static boolean isPostponedLoad(BankWrite write, ApiException failure) {
+    return write.operation() instanceof BankWrite.IssueAllowance
+        && failure.hasCode(ErrorCode.OVERLOADED);
+  }
+
   /** Returns whether the answer to the unanswered write would make the wallet sign unloads. */
   boolean hasUnansweredMerge() {
     return findUnansweredWrite()
@@ -123,7 +140,15 @@ record WriteSender(
   SyncResult.ResumedWrite resumeAllWrites(UnavailableShards unavailable) throws IOException {
     SyncResult.ResumedWrite result = SyncResult.ResumedWrite.NONE;
     for (BankWrite write : readUnansweredWrites()) {
-      SyncResult.ResumedWrite next = resumeOrDefer(write, unavailable);
+      SyncResult.ResumedWrite next;
+      try {
+        next = resumeOrDefer(write, unavailable);
+      } catch (ApiException e) {
+        if (!isPostponedLoad(write, e)) {
+          throw e;
+        }
+        next = SyncResult.ResumedWrite.POSTPONED;
+      }
       if (result != SyncResult.ResumedWrite.REFUSED && next != SyncResult.ResumedWrite.NONE) {
         result = next;
       }
@@ -225,8 +250,26 @@ record WriteSender(
     }
   }
 
+  /** A refund with an id uses no sequence. It waits only for another one of the same payment. */
+  private static boolean canOvertakeLoad(StoreTransaction rows, Operation<?> operation) {
+    return operation instanceof BankWrite.Refund refund
+        && refund.hasId()
+        && Schema.UNANSWERED_WRITE
+            .find(rows)
+            .filter(write -> write.operation() instanceof BankWrite.IssueAllowance)
+            .isPresent()
+        && Schema.DEFERRED_REFUNDS
+            .scanAll(rows)
+            .noneMatch(write -> write.isRefundOf(refund.request().paymentId()));
+  }
+
   private static BankWrite storeWrite(
       StoreTransaction rows, Operation<?> operation, long bankSequence) {
+    if (canOvertakeLoad(rows, operation)) {
+      BankWrite refund = new BankWrite(/* sequence= */ 0, reuseOpenRefund(rows, operation));
+      Schema.DEFERRED_REFUNDS.put(rows, refund, refund);
+      return refund;
+    }
     if (Schema.UNANSWERED_WRITE.find(rows).isPresent()) {
       throw new WalletException(
           Code.WRITE_IN_PROGRESS, "another load or refund of this wallet is in progress");

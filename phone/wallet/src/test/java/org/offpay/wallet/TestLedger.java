@@ -131,7 +131,13 @@ final class TestLedger {
         .toArray();
   }
 
+  /** Refuses each new allowance as a gateway does while a node has no memory for it. */
+  volatile boolean isAllowanceMemoryFull;
+
   synchronized void addAllowance(Allowance allowance) {
+    if (isAllowanceMemoryFull) {
+      throw new ApiException(ErrorCode.OVERLOADED, "no memory for allowances");
+    }
     requireFunds(allowance.wallet(), allowance.ceiling());
     allowances.put(allowance.id(), allowance);
     addEvent(
