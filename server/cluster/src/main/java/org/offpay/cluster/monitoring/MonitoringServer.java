@@ -30,11 +30,11 @@ import org.offpay.cluster.config.Topology;
  * callers with a token that {@link MonitoringAccess} lists.
  */
 public final class MonitoringServer implements AutoCloseable {
+  public static final String TOPOLOGY_FORMAT_METRIC = "offpay_topology_format";
+
   /**
    * A request holds a thread until it is complete, or for the timeout in {@code common.options}.
    */
-  public static final String TOPOLOGY_FORMAT_METRIC = "offpay_topology_format";
-
   private static final int MAX_THREAD_COUNT = 64;
 
   private record Response(int status, String body) {}

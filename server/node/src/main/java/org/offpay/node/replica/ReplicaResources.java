@@ -18,15 +18,37 @@ public final class ReplicaResources implements AutoCloseable {
 
   // Separate pools, so that neither cold copies nor an audit can delay a balance read. Each
   // replica's admission limits bound their queues.
-  final ExecutorService copyExecutor = createPool("copy-lookup", 4);
-  final ExecutorService queryExecutor = createPool("query", 2);
-  final ExecutorService scanExecutor = createPool("scan", 4);
-  final ExecutorService auditExecutor = createPool("audit", 2);
+  final ExecutorService copyExecutor;
+  final ExecutorService queryExecutor;
+  final ExecutorService scanExecutor;
+  final ExecutorService auditExecutor;
 
   public ReplicaResources(MemoryBudget budget) {
     databaseEnvironment = new DatabaseEnvironment(budget.blockCacheBytes());
     ledgerMemory = new LedgerMemory(budget.allowanceBytes(), budget.accountBytes());
     allowanceLimit = new AllowanceLimit(ledgerMemory.allowances());
+    copyExecutor = createPool("copy-lookup", 4);
+    queryExecutor = createPool("query", 2);
+    scanExecutor = createPool("scan", 4);
+    auditExecutor = createPool("audit", 2);
+  }
+
+  private ReplicaResources(ReplicaResources shared, LedgerMemory ledgerMemory) {
+    databaseEnvironment = shared.databaseEnvironment;
+    this.ledgerMemory = ledgerMemory;
+    allowanceLimit = new AllowanceLimit(ledgerMemory.allowances());
+    copyExecutor = shared.copyExecutor;
+    queryExecutor = shared.queryExecutor;
+    scanExecutor = shared.scanExecutor;
+    auditExecutor = shared.auditExecutor;
+  }
+
+  /**
+   * Returns a view for a small throwaway shard, whose tables are outside the node's limits. Do not
+   * close the view.
+   */
+  public ReplicaResources withSeparateTables() {
+    return new ReplicaResources(this, new LedgerMemory(Long.MAX_VALUE, Long.MAX_VALUE));
   }
 
   public AllowanceLimit getAllowanceLimit() {

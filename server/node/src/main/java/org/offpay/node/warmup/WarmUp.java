@@ -104,7 +104,7 @@ public final class WarmUp implements AutoCloseable {
       shard.startReplicas(
           TlsCredentials.load(credentialsDirectory),
           Identity.ofNode(nodeId),
-          resources,
+          resources.withSeparateTables(),
           verdictResources,
           directory);
       return sendRounds(shard, keys);

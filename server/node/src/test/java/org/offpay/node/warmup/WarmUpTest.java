@@ -18,7 +18,10 @@ import org.offpay.node.replica.ReplicaResources;
 import org.offpay.testsupport.TestAuthority;
 
 class WarmUpTest {
-  private final ReplicaResources resources = new ReplicaResources(MemoryBudget.detect());
+  /** The node's tables are full, which must not affect the warm-up. */
+  private final ReplicaResources resources =
+      new ReplicaResources(new MemoryBudget(0, 0, 64 << 20, 0));
+
   private final BatchVerifier batchVerifier = BatchVerifier.start(NativeCryptoProvider.INSTANCE);
   private final CryptoWorkers workers = new CryptoWorkers(1);
 
