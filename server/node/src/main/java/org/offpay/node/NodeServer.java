@@ -156,7 +156,8 @@ public final class NodeServer implements AutoCloseable {
     host.declineLeadershipUntil(warmUp.getCompletion());
     PolicyMargin margin =
         new PolicyMargin(
-            client.getDocuments().watchDocument(DocumentType.OPAQUE_POLICY, new byte[0]));
+            client.getDocuments().watchDocument(DocumentType.OPAQUE_POLICY, new byte[0])
+                ::findConfirmed);
     HostedReplicas.ReplicaFactory replicaFactory =
         (shard, current, replicaDirectory) ->
             new ShardReplica(
