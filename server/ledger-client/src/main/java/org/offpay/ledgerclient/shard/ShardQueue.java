@@ -76,6 +76,11 @@ final class ShardQueue {
 
   private @Nullable RuntimeException lastError;
 
+  /** The latest {@code OVERLOADED} failure, which answers to other calls do not clear. */
+  private String refusalMessage = "";
+
+  private long refusedAtNanos;
+
   ShardQueue(
       int shard,
       TrafficClass trafficClass,
@@ -163,7 +168,11 @@ final class ShardQueue {
             operation.getWaitNanos(recoveredAtNanos, lastResponseNanos)
                 >= queueTimeout.getTimeoutNanos(operation.timeoutNanos() / divisor, nowNanos);
     for (Operation<?> operation; (operation = unsent.pollOldestLive(isOverdue)) != null; ) {
-      failOperation(operation, new ShardUnavailableException(shard, true, "no credit to send"));
+      String cause =
+          !refusalMessage.isEmpty() && refusedAtNanos - operation.submittedAtNanos() >= 0
+              ? refusalMessage
+              : "no credit to send";
+      failOperation(operation, new ShardUnavailableException(shard, true, cause));
       if (trafficClass == TrafficClass.PAYMENTS) {
         queueTimeout.recordDrop(nowNanos);
       }
@@ -266,7 +275,11 @@ final class ShardQueue {
     switch (error.getReason()) {
       case UNREACHABLE, UNRESPONSIVE ->
           retryOnOtherNode(call, error, NotLeaderException.UNKNOWN_LEADER);
-      case OVERLOADED -> retryCall(call, error, OVERLOAD_DELAY_NANOS);
+      case OVERLOADED -> {
+        refusalMessage = String.valueOf(error.getMessage());
+        refusedAtNanos = dispatcher.getNowNanos();
+        retryCall(call, error, OVERLOAD_DELAY_NANOS);
+      }
       case TIMEOUT -> {
         credit.recordFailure();
         call.operations.forEach(this::expireOperation);

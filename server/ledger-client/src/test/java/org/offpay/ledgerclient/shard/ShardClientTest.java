@@ -290,6 +290,25 @@ class ShardClientTest {
   }
 
   @Test
+  void call_leaderKeepsRefusingItButAnswersOthers_failsWithTheLeadersReason() {
+    FindRegistration refused = new FindRegistration("refused");
+    cluster.responder =
+        (shard, request) -> {
+          throw request.equals(refused)
+              ? new RpcException(RpcException.Reason.OVERLOADED, "requires log entry format 6")
+              : new RefusalException(RefusalCode.NOT_FOUND, "no such reference");
+        };
+
+    CompletableFuture<?> result = client.call(2, refused, 3_000);
+    while (!result.isDone()) {
+      awaitFailure(client.call(2, new FindRegistration("other")), RuntimeException.class);
+    }
+
+    assertThat(awaitFailure(result, ShardUnavailableException.class))
+        .hasMessageContaining("requires log entry format 6");
+  }
+
+  @Test
   void call_requestOutsideRole_isForbidden() {
     Deposit deposit = new Deposit(WalletId.of(0, 1), 5, "reference");
     ApplyTransfer transfer =
