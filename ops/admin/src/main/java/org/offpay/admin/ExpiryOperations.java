@@ -61,10 +61,13 @@ public final class ExpiryOperations {
                 .thenCompose(confirmed -> sendControl(shard, ControlExpiry.Action.ADVANCE)));
   }
 
-  /** Returns a line for each gateway that may hold packets which an advance would expire. */
-  public List<String> listGatewayProblems() {
+  /**
+   * Returns a line for each server that may hold packets which an advance would expire. A node has
+   * the only copy of a {@code pending} packet if its gateway has lost its spool.
+   */
+  public List<String> listServerProblems() {
     return admin.readStatus().servers().stream()
-        .filter(server -> server.problem() != null && !ServerId.parse(server.name()).isNode())
+        .filter(server -> server.problem() != null)
         .map(server -> server.name() + ": " + server.problem())
         .toList();
   }

@@ -54,9 +54,9 @@ public final class ExpiryCommand {
       @Mixin ClusterOption cluster,
       @Mixin OutputOption output,
       @Option(
-              names = "--ignore-gateways",
-              description = "Advance although a gateway may hold packets, which can then expire.")
-          boolean ignoresGateways,
+              names = "--ignore-servers",
+              description = "Advance although a server may hold packets, which can then expire.")
+          boolean ignoresServers,
       @Parameters(
               paramLabel = "TIME",
               description =
@@ -67,10 +67,10 @@ public final class ExpiryCommand {
         cluster,
         output,
         operations -> {
-          List<String> problems = ignoresGateways ? List.of() : operations.listGatewayProblems();
+          List<String> problems = ignoresServers ? List.of() : operations.listServerProblems();
           if (!problems.isEmpty()) {
             throw new IllegalStateException(
-                "an advance could expire packets that a gateway still holds (%s): repeat this later, or pass --ignore-gateways"
+                "an advance could expire packets that a server still holds (%s): repeat this later, or pass --ignore-servers"
                     .formatted(String.join("; ", problems)));
           }
           return operations.advanceExpiry(time.toInstant());

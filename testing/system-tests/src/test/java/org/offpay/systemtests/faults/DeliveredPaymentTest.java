@@ -235,6 +235,19 @@ class DeliveredPaymentTest {
           .map(Verdict::outcome)
           .containsExactly(Outcome.SETTLED, Outcome.EXPIRED);
     }
+
+    @Test
+    void advanceExpiry_nodeThatMayHoldCopiesIsDown_isRefused() throws IOException {
+      ServerId node = ServerId.ofNode(2);
+      cluster.killServer(node);
+      cluster.waitForLeader(0);
+      String time = Instant.now().toString();
+
+      assertThat(test.tryCommand("expiry", "advance", time).requireFailure())
+          .contains("could expire packets", node.toString());
+      assertThat(test.runCommand("expiry", "advance", time, "--ignore-servers"))
+          .contains("running");
+    }
   }
 
   /** Shards 0 and 3 have no node in common. */
