@@ -16,6 +16,8 @@ SPOOL_DELAY_US = 3 * SECOND_US
 DEADLINE_TOLERANCE_US = 2 * SECOND_US
 # A shard loses up to a second of expiry at each of the two leader changes around a fault.
 LEADER_CHANGE_LAG_US = 2 * SECOND_US
+# A majority replaces a failed leader within this time.
+ELECTION_TIMEOUT_US = 10 * SECOND_US
 # The lag of expiry closes by this fraction of the time that passes.
 LAG_CLOSING_RATE = 0.1
 
@@ -144,14 +146,14 @@ class Conditions:
             deadline_us = max(deadline_us, self.old_release_end_us)
         expiry_us = deadline_us + self.expiry_margin_us + DEADLINE_TOLERANCE_US
         if decision_us > expiry_us and Exemption.EXPIRY_LAG in self.exemptions:
-            return expiry_us + self._compute_max_lag(self.find_shards(payer), decision_us)
+            return expiry_us + self.compute_max_lag(self.find_shards(payer), decision_us)
         return expiry_us
 
-    def _compute_max_lag(self, shards: frozenset[int], time_us: float) -> float:
-        """A shard may lack a leader during each fault of its nodes, and when its replicas move."""
+    def compute_max_lag(self, shards: frozenset[int], time_us: float) -> float:
+        """A shard may lack a leader after each fault of its nodes, and when its replicas move."""
         placements = self._list_placements(shards)
         intervals = {(item.start_us, item.start_us) for item in placements} | {
-            (fault.start_us, fault.end_us)
+            (fault.start_us, self._compute_lag_end(fault, shards))
             for fault in self.faults
             for item in placements
             if fault.server in item.nodes and item.start_us <= fault.end_us
@@ -164,6 +166,16 @@ class Conditions:
                 counted_until_us = max(uncounted_start_us, min(end_us, time_us))
                 lag_us += counted_until_us - uncounted_start_us + LEADER_CHANGE_LAG_US
         return max(0, lag_us - LAG_CLOSING_RATE * (time_us - counted_until_us))
+
+    def _compute_lag_end(self, fault: Fault, shards: frozenset[int]) -> float:
+        """Only a slowdown or an outage delays expiry for longer than an election."""
+        is_outage = any(
+            start_us < fault.end_us and fault.start_us < end_us
+            for start_us, end_us in self.list_downtimes(shards, "", False)
+        )
+        if is_outage or fault.action in SLOWDOWN_ACTIONS:
+            return fault.end_us
+        return min(fault.end_us, fault.start_us + ELECTION_TIMEOUT_US)
 
     def is_cut_off_for_margin(
         self, delivery: Delivery, shards: frozenset[int], allowance_id: str

@@ -214,6 +214,16 @@ class ChecksTest(unittest.TestCase):
         self.conditions = replace(self.conditions, faults=(create_fault("node-0", "kill", 20, 30),))
         self.assert_exempted(Exemption.EXPIRY_LAG)
 
+    def test_p3_fault_of_a_minority_excuses_only_the_lag_of_an_election(self) -> None:
+        self.add_settlement("second", 1, 100, 50)
+        self.release_escrow(margin_s=20)
+        self.payer["balance"] -= 100
+        faults = tuple(create_fault(f"node-{index}", "kill", 20, 48) for index in range(2))
+        self.conditions = replace(self.conditions, faults=faults[:1])
+        self.assert_violations("P3 late settlements")
+        self.conditions = replace(self.conditions, faults=faults)
+        self.assert_exempted(Exemption.OUTAGE, Exemption.EXPIRY_LAG)
+
     def test_p3_expiry_or_release_within_the_margin_fails(self) -> None:
         self.release_escrow(margin_s=20)
         self.add_read("payer", 25, 700)

@@ -11,7 +11,7 @@ from typing import TypeVar
 
 from client import Request, generate_attempts
 from cluster import GATEWAYS, Cluster, wait_until
-from conditions import SECOND_US, SETTLEMENT_TIMEOUT_US
+from conditions import SECOND_US, SETTLEMENT_TIMEOUT_US, Conditions
 from history import FinalRead, Pending
 from operations import SERIAL_COUNT, Copy, Operations
 from recorder import get_time_us
@@ -217,12 +217,25 @@ class Traffic:
         run_parallel(operations.read_balance, operations.wallets)
         run_parallel(operations.upload_copies, split_batches(operations.first_copies))
         run_parallel(lambda write: operations.send_write(*write), operations.repeatable_writes)
-        # Each outage of the run delays the release by its length.
-        wait_until(self._is_escrow_released, "the escrow of expired allowances is released", 300)
+        wait_until(
+            self._is_escrow_released,
+            "the escrow of expired allowances is released",
+            60 + EXPIRY_MARGIN_S + self._compute_max_lag_s(),
+        )
         operations.take_snapshot()
         for wallet in operations.wallets:
             funds = operations.client.read_funds(wallet.wallet_id)
             operations.recorder.add_record(FinalRead(wallet.wallet_id, *funds))
+
+    def _compute_max_lag_s(self) -> float:
+        """Returns the most that the faults so far can delay the release of escrow."""
+        recorder = self.operations.recorder
+        conditions = Conditions(tuple(recorder.faults), placements=tuple(recorder.placements))
+        return max(
+            conditions.compute_max_lag(conditions.find_shards(payer.wallet_id), get_time_us())
+            / SECOND_US
+            for payer in self.payers
+        )
 
     def _is_escrow_released(self) -> bool:
         for payer in self.payers:

@@ -45,7 +45,7 @@ public record RunConditions(
   /** A period in which {@code shard} has no majority, or in which no gateway runs. */
   public record Outage(int shard, long startMicros, long endMicros) implements Downtime {}
 
-  /** A fault of a node that hosts {@code shard}. It excuses only a lag of expiry. */
+  /** A period in which a node's fault can delay the expiry of {@code shard}, and nothing else. */
   public record ReplicaFault(int shard, long startMicros, long endMicros) implements Downtime {}
 
   /** A fault that stops or cuts off a gateway, which is ready again at {@code endMicros}. */

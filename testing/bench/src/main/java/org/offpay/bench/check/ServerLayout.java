@@ -20,6 +20,9 @@ import org.offpay.cluster.config.Topology;
  * @param shardReplicas the node ids of each shard
  */
 public record ServerLayout(List<Integer> gatewayIds, List<List<Integer>> shardReplicas) {
+  /** A majority replaces a failed leader within this time. */
+  private static final long ELECTION_TIMEOUT_MICROS = 10_000_000;
+
   /** One server's fault, which ends at {@code undoMicros}. It is ready at {@code endMicros}. */
   public record ServerFault(
       ServerId server, Fault.Action action, long startMicros, long undoMicros, long endMicros) {}
@@ -41,13 +44,6 @@ public record ServerLayout(List<Integer> gatewayIds, List<List<Integer>> shardRe
     List<ServerFault> faults =
         allFaults.stream().filter(fault -> !fault.action().isSlowdown()).toList();
     List<Downtime> downtimes = new ArrayList<>();
-    for (ServerFault fault : allFaults) {
-      for (int shard = 0; shard < shardReplicas.size(); shard++) {
-        if (fault.server().isNode() && shardReplicas.get(shard).contains(fault.server().index())) {
-          downtimes.add(new ReplicaFault(shard, fault.startMicros(), fault.endMicros()));
-        }
-      }
-    }
     for (ServerFault fault : faults) {
       int gateway = fault.server().isNode() ? -1 : gatewayIds.indexOf(fault.server().index());
       if (gateway >= 0) {
@@ -79,7 +75,32 @@ public record ServerLayout(List<Integer> gatewayIds, List<List<Integer>> shardRe
         }
       }
     }
+    for (ServerFault fault : allFaults) {
+      for (int shard = 0; shard < shardReplicas.size(); shard++) {
+        if (fault.server().isNode() && shardReplicas.get(shard).contains(fault.server().index())) {
+          downtimes.add(createReplicaFault(shard, fault, downtimes));
+        }
+      }
+    }
     return downtimes;
+  }
+
+  /** Only a slowdown or an outage delays expiry for longer than an election. */
+  private static ReplicaFault createReplicaFault(
+      int shard, ServerFault fault, List<Downtime> downtimes) {
+    boolean isOutage =
+        downtimes.stream()
+            .anyMatch(
+                downtime ->
+                    downtime instanceof Outage outage
+                        && outage.shard() == shard
+                        && outage.startMicros() < fault.endMicros()
+                        && fault.startMicros() < outage.endMicros());
+    long endMicros =
+        isOutage || fault.action().isSlowdown()
+            ? fault.endMicros()
+            : Math.min(fault.endMicros(), fault.startMicros() + ELECTION_TIMEOUT_MICROS);
+    return new ReplicaFault(shard, fault.startMicros(), endMicros);
   }
 
   private boolean isAvailable(int shard, Set<ServerId> downServers) {
