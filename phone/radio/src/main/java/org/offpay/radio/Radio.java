@@ -73,7 +73,7 @@ public final class Radio implements AutoCloseable {
     update(() -> seller.startSelling(terms, listener));
   }
 
-  /** Makes no more offers. The listener still gets the payments that arrive in the next 30 s. */
+  /** Withdraws all offers. The listener still gets the payments that arrive in the next 30 s. */
   public void stopSelling() {
     update(seller::stopSelling);
   }

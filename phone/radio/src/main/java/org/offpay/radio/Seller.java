@@ -45,6 +45,7 @@ final class Seller {
   private final RadioBudget offerBudget;
   private final RadioTimer lingerTimer;
   private final Map<RequestId, PaymentRequest> issuedRequests = new LinkedHashMap<>();
+  private final Map<Session, RadioChannel> offeringChannels = new LinkedHashMap<>();
   private @Nullable Stall stall;
 
   /** The session that was offered the terms' request, so that two buyers do not both pay it. */
@@ -64,12 +65,16 @@ final class Seller {
   void startSelling(SaleTerms terms, SellerListener listener) {
     lingerTimer.cancel();
     SellerId id = SellerId.of(context.bankId(), wallet.getCertificate().key());
+    if (stall != null && !stall.terms().equals(terms)) {
+      withdrawOffers();
+    }
     stall = new Stall(id, terms, listener, true);
   }
 
   void stopSelling() {
     if (stall != null && stall.isOpen()) {
       stall = new Stall(stall.id(), stall.terms(), stall.listener(), false);
+      withdrawOffers();
       lingerTimer.start(
           LINGER_MILLIS,
           () -> {
@@ -93,6 +98,19 @@ final class Seller {
   /** Returns the handler of a new buyer's channel, or null if this phone is not selling. */
   RadioChannel.@Nullable Handler createSession() {
     return stall == null ? null : new Session(stall.listener());
+  }
+
+  /**
+   * A buyer signs without a new query while her channel is open, and not every peripheral can
+   * disconnect. After {@code BUSY} she opens a new channel, also if her reply was in flight.
+   */
+  private void withdrawOffers() {
+    new LinkedHashMap<>(offeringChannels)
+        .forEach(
+            (session, channel) -> {
+              session.sendMessage(channel, SaleRefusal.BUSY);
+              channel.flush();
+            });
   }
 
   private SaleMessage acceptReply(Stall current, PaymentReply reply) {
@@ -164,14 +182,23 @@ final class Seller {
 
     @Override
     public void acceptMessage(RadioChannel channel, byte[] encoded) {
-      SaleMessage answer = answerMessage(SaleMessage.decode(encoded));
-      hasEnded = answer instanceof SaleRefusal || answer instanceof SaleAcknowledgement;
-      channel.queueMessage(answer.encode());
+      sendMessage(channel, answerMessage(SaleMessage.decode(encoded)));
+    }
+
+    void sendMessage(RadioChannel channel, SaleMessage message) {
+      hasEnded = message instanceof SaleRefusal || message instanceof SaleAcknowledgement;
+      if (hasEnded) {
+        offeringChannels.remove(this);
+      } else {
+        offeringChannels.put(this, channel);
+      }
+      channel.queueMessage(message.encode());
       channel.setTimeout(hasEnded ? RadioPort.STEP_TIMEOUT_MILLIS : DECISION_TIMEOUT_MILLIS);
     }
 
     @Override
     public void onClosed(RadioChannel channel) {
+      offeringChannels.remove(this);
       if (equals(requestHolder)) {
         requestHolder = null;
       }

@@ -170,6 +170,51 @@ class RadioSaleTest {
     assertThat(buyer.getSentAmount()).isZero();
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void purchase_sellerStopsWhileBuyerDecides_signsNothing(Discovery discovery) {
+    Buyer purchase =
+        buyer.startPurchase(
+            seller.startSelling(discovery),
+            offer -> {
+              seller.radio.stopSelling();
+              air.scheduleTask(Seller.LINGER_MILLIS + 5_000, offer::confirm);
+            });
+
+    assertThat(purchase.awaitStatus()).isEqualTo(Status.SELLER_NOT_FOUND);
+    assertThat(buyer.getSentAmount()).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void purchase_saleReplacedWhileBuyerDecides_signsNothing(Discovery discovery) {
+    Buyer purchase =
+        buyer.startPurchase(
+            seller.startSelling(discovery),
+            offer -> {
+              seller.startSelling(Discovery.SCREEN_CODE);
+              air.scheduleTask(1_000, offer::confirm);
+            });
+
+    assertThat(purchase.awaitStatus()).isEqualTo(Status.SALE_CLOSED);
+    assertThat(buyer.getSentAmount()).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void purchase_sellerStopsAsBuyerConfirms_isPaidOnce(Discovery discovery) {
+    Buyer purchase =
+        buyer.startPurchase(
+            seller.startSelling(discovery),
+            offer -> {
+              offer.confirm();
+              seller.radio.stopSelling();
+            });
+
+    assertThat(purchase.awaitStatus()).isEqualTo(Status.PAID);
+    assertThat(seller.saleResults).containsExactly(SaleResult.PAID);
+  }
+
   @Test
   void purchase_rejectedUnansweredOrWithoutSeller_signsNothingAndStopsScanning() {
     StallCode code = seller.getStallCode();
