@@ -11,4 +11,5 @@ Found by an independent model, testing 0.7.0 in Chromium.
 | A rejected sale left no notice | Home shows it until it is opened. | `WebWalletResultsTest` |
 | Pay warned of a second payment after a refund | It warns only if the first still has a net amount. | `WebWalletResultsTest` |
 | History lost its scroll position | "Show more" keeps it, and Back from a payment returns to it. | `WebWalletNavigationTest` |
+| The console's statement lost it too, and its loaded pages | Back and Forward show the saved lookup, with its age, at its scroll position. | `ConsoleTest` |
 | `/wallet` did not open offline | A second service worker repeats the redirect. Widening the first one's scope would have needed a new registration and download on every phone. | `WebWalletNavigationTest` |

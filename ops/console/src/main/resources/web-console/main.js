@@ -13,14 +13,20 @@ const POLL_TIMEOUT_MILLIS = 8000;
 const RENDER_INTERVAL_MILLIS = 1000;
 /** A poll that waits for frozen servers, and both poll intervals, take up to 10 s. */
 const MAX_OVERVIEW_AGE_MILLIS = 12_000;
+const MAX_SAVED_LOOKUP_COUNT = 20;
 
 /** @type {{ overview: Overview, polledAtMillis: number } | Error | undefined} */
 let cluster;
 /**
  * Each navigation creates a new object, so that a late response does not replace a later page.
- * @type {{ startMillis: number, result?: WalletView | PaymentView | DaysView | Error } | undefined}
+ * @type {{ id: number, startMillis: number, scrollY?: number, result?: WalletView | PaymentView | DaysView | Error } | undefined}
  */
 let lookup;
+/**
+ * The lookups to which Back and Forward return. `history.state` holds an entry's lookup id.
+ * @type {NonNullable<typeof lookup>[]}
+ */
+let savedLookups = [];
 
 async function pollOverview() {
   const startMillis = Date.now();
@@ -34,16 +40,28 @@ async function pollOverview() {
   renderPage();
 }
 
-async function openLocation() {
+function saveLookup() {
+  if (lookup?.result && !(lookup.result instanceof Error)) {
+    savedLookups = [{ ...lookup, scrollY }, ...savedLookups].slice(0, MAX_SAVED_LOOKUP_COUNT);
+  }
+}
+
+/** @param {number} [savedId] the lookup to show again, with its loaded pages and scroll position */
+async function openLocation(savedId) {
   storeAccessToken();
+  saveLookup();
   const query = Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
-  lookup = "wallet" in query || "days" in query ? { startMillis: Date.now() } : undefined;
+  const saved = savedLookups.find(({ id }) => id === savedId);
+  const isLookup = "wallet" in query || "days" in query;
+  lookup = saved ?? (isLookup ? { id: Math.random(), startMillis: Date.now() } : undefined);
+  history.replaceState(lookup?.id, "");
   renderPage();
+  scrollTo(0, saved?.scrollY ?? 0);
   document.querySelectorAll("input").forEach((input) => {
     input.value = query[input.name] ?? "";
   });
   const started = lookup;
-  if (started) {
+  if (started && !saved) {
     const name = "days" in query ? "days" : query.payment ? "payment" : "wallet";
     started.result = await fetchData(name, query);
     renderPage();
@@ -140,7 +158,7 @@ function renderLookup({ startMillis, result }) {
   }
   return html`<p class="note age">
       Read ${formatAge(Date.now() - startMillis)} ago, at ${formatDateTime(startMillis)}
-      <button @click=${openLocation}>Refresh</button>
+      <button @click=${() => openLocation()}>Refresh</button>
     </p>
     ${result.gaps.length > 0 ? renderWarning(`This page may be incomplete: ${result.gaps.join("; ")}.`) : nothing}
     ${renderResult(result)}`;
@@ -174,7 +192,8 @@ function renderPage() {
   );
 }
 
-addEventListener("hashchange", openLocation);
+history.scrollRestoration = "manual";
+addEventListener("hashchange", () => openLocation(history.state));
 // Ages must advance while no response arrives.
 setInterval(renderPage, RENDER_INTERVAL_MILLIS);
 openLocation();

@@ -201,6 +201,21 @@ class ConsoleTest {
     assertThat(console.getCard("Last audit")).containsText("90,071,992,547,409.93 EUR");
   }
 
+  private void checkReturnToStatement() {
+    Locator rows = console.getCard("Statement").locator("tbody tr");
+    Locator paymentLink = rows.last().getByRole(AriaRole.LINK).last();
+    paymentLink.scrollIntoViewIfNeeded();
+    int scrollY = (Integer) page.evaluate("Math.round(scrollY)");
+    assertThat(scrollY).isPositive();
+    paymentLink.click();
+    assertThat(page.locator("h1")).containsText("Payment of");
+
+    page.goBack();
+
+    assertThat(rows).hasCount(PAYMENT_COUNT);
+    assertThat(page.evaluate("Math.round(scrollY)")).isEqualTo(scrollY);
+  }
+
   private void checkLookups(Payment payment) {
     console.submitLookup(" " + PAYEE_NAME + " ", "");
     assertThat(page.locator("h1")).containsText(PAYEE_NAME);
@@ -213,6 +228,7 @@ class ConsoleTest {
     page.getByRole(AriaRole.BUTTON).getByText("Load more").click();
     assertThat(page.getByRole(AriaRole.ALERT)).hasCount(0);
     assertThat(console.getCard("Statement").locator("tbody tr")).hasCount(PAYMENT_COUNT);
+    checkReturnToStatement();
 
     String paymentId = payment.computeId().toString();
     page.getByText(paymentId.substring(0, 16)).click();
