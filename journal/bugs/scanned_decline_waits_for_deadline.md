@@ -15,11 +15,12 @@ refunded at the seller's next synchronization. If she had synchronized first, he
 
 **Fix.** A seller keeps the packet of a declined payment that passes every check of the payment itself, so never of a double spend, which could
 displace another seller's receipt. She uploads it only after reading the whole statement, which shows that every shard is up, and only if the device
-may refund. No relay gets it, because it would then settle while she is offline.
+may refund. No relay gets it, because it would then settle while she is offline. At first a frozen seller uploaded it too, and kept the money of a
+customer who had scanned "Not paid". So the balance now says `frozen`, and she reads it before such an upload.
 
-**Test.** The shared scenarios "a decline is refunded if the seller synchronizes first", "a scanned decline is not uploaded by the customer" and
+**Test.** The shared scenarios "a decline is refunded if the seller synchronizes first", "a scanned decline is not uploaded by the customer", "a frozen seller does not upload a decline" and
 "a declined double spend is not uploaded", and `WebWalletMerchantTest.decline_scannedOrNot_costsTheCustomerNothing`.
 
-**Cost.** Both statements list the payment and its refund. If the refund fails after the upload, as for a frozen seller, it stays due like that of any
+**Cost.** Both statements list the payment and its refund. If the refund fails after the upload, as for a seller who is frozen in between, it stays due like that of any
 declined payment that settled, whereas 0.7.0 returned the amount at the deadline. A payment declined by a till that may not refund, or as
 expired or denied, still waits for the deadline.

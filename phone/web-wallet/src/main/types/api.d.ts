@@ -9,6 +9,10 @@ export interface BankInfo {
   version?: number;
 }
 
+export interface Balance {
+  frozen?: boolean;
+}
+
 export interface Problem {
   status?: number;
   code?: string;

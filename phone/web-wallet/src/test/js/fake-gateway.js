@@ -179,9 +179,9 @@ export class FakeGateway {
     if (route === "POST refunds") return this.#refundPayment(caller, await request.json());
     if (route === "POST declines") return this.#recordDecline(caller, await request.json());
     if (route === "GET declines") return this.#listDeclines(caller);
-    const escrow = this.ledger
-      .getAccount(caller.walletId)
-      .escrows.find(({ terms }) => route === `GET ${terms.firstSerial}`);
+    const { isFrozen, escrows } = this.ledger.getAccount(caller.walletId);
+    if (route === "GET balance") return { frozen: isFrozen };
+    const escrow = escrows.find(({ terms }) => route === `GET ${terms.firstSerial}`);
     if (escrow) return this.#signWithTickets(escrow.terms);
     return this.#issueAllowance(caller, claims.requestSequence, (await request.json()).ceiling);
   }

@@ -10,6 +10,7 @@ import { countSettledPayments, storeBalance } from "./balance.js";
 import { decodeIdentity, storeBankInfo } from "./bank.js";
 import { getDenyListChecksum, storeDenyList } from "./deny-list.js";
 import {
+  callWallet,
   correctClock,
   GatewayError,
   sendSyncRequest,
@@ -25,7 +26,7 @@ import {
   storeStatementPage,
 } from "./statement.js";
 
-/** @import { SyncUpdates } from "../../../types/api.js" */
+/** @import { Balance, SyncUpdates } from "../../../types/api.js" */
 /** @import { Bytes } from "../protocol/bytes.js" */
 /** @import { Holdings, SyncBalance, SyncResponse, SyncStatus } from "../protocol/sync.js" */
 /** @import { StatementPosition } from "./statement.js" */
@@ -98,16 +99,20 @@ export class SyncSession {
   /**
    * Uploads the payments that this phone has declined, so that it can refund them. Otherwise their
    * amounts would stay in the payers' escrow until the deadline. No relay ever gets these packets.
+   * A frozen wallet cannot refund, so it uploads none.
    */
   async uploadDeclinedPayments() {
     if (!mayRefund(await this.#store.readContext())) return;
     const declined = await this.#store.database.getAllFromIndex("payments", "state", "declined");
+    if (!declined.some(isReturnable)) return;
+    const funds = await callWallet(this.#store, "balance?consistency=available");
+    if (/** @type {Balance} */ (funds).frozen) return;
     this.#declinedPackets = declined
       .filter(isReturnable)
       .flatMap(({ packetDigest, packet }) =>
         packetDigest && packet ? [[packetDigest, packet]] : [],
       );
-    if (this.#declinedPackets.length > 0) await this.exchangeMessages();
+    await this.exchangeMessages();
   }
 
   /** Reads the rest of the statement, which needs every shard. */

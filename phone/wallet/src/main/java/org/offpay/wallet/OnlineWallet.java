@@ -303,7 +303,7 @@ public final class OnlineWallet {
     List<Problem> refundRefusals = recovery.repeatRefunds();
     DeviceDeclines declines = new DeviceDeclines(device, client);
     if (mayRefund()) {
-      uploader.uploadDeclinedPayments();
+      uploader.uploadDeclinedPayments(client);
       refundRefusals.addAll(sendDueRefunds(unavailable, changed::add));
     } else {
       declines.reportDueRefunds();

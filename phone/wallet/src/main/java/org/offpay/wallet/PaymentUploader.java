@@ -7,7 +7,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.offpay.api.wallet.Balance;
+import org.offpay.api.wallet.Consistency;
 import org.offpay.client.SyncClient;
+import org.offpay.client.WalletClient;
 import org.offpay.protocol.PacketDigest;
 import org.offpay.protocol.Verdict;
 import org.offpay.protocol.VerdictSubject;
@@ -31,12 +34,17 @@ record PaymentUploader(Wallet wallet, SyncClient client, AllowanceRefresher allo
   /**
    * Uploads the payments that this payee has declined, so that she can refund them. Otherwise their
    * amounts would stay in the payers' escrow until the deadline. No relay ever gets these packets.
+   * A frozen wallet cannot refund, so it uploads none.
    */
-  void uploadDeclinedPayments() throws IOException {
+  void uploadDeclinedPayments(WalletClient walletClient) throws IOException {
     Device device = wallet.getDevice();
     List<PaymentRecord> declined =
         device.store().runTransaction(rows -> new PaymentHistory(rows).listReturnable());
     if (declined.isEmpty()) {
+      return;
+    }
+    Balance funds = walletClient.execute(calls -> calls.getBalance(Consistency.AVAILABLE));
+    if (Boolean.TRUE.equals(funds.frozen())) {
       return;
     }
     WalletSync sync = new WalletSync(wallet, allowances, WalletSync.Goal.VERDICTS);

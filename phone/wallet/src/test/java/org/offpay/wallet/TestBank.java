@@ -288,7 +288,8 @@ final class TestBank implements AutoCloseable {
         false,
         getLatestWrite(wallet).sequence(),
         timeMillis,
-        true);
+        true,
+        frozenWallets.contains(wallet) ? Boolean.TRUE : null);
   }
 
   AllowancePage listAllowances(WalletId wallet) {
@@ -381,6 +382,7 @@ final class TestBank implements AutoCloseable {
               wallet,
               Long.parseLong(Objects.requireNonNullElse(url.queryParameter("cursor"), "0")),
               Integer.parseInt(url.queryParameter("limit")));
+      case "GET balance" -> readBalance(wallet);
       case "GET declines" -> new DeclinePage(declines);
       case "POST allowances" ->
           applyOnce(

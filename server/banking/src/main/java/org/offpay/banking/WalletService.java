@@ -259,7 +259,8 @@ public final class WalletService {
         read.isLowerBound(),
         state.requestSequence(),
         state.timeMillis(),
-        mayUnload);
+        mayUnload,
+        state.profile().status() == WalletStatus.FROZEN ? Boolean.TRUE : null);
   }
 
   private PayeeAddress issueAddress(WalletId wallet) {

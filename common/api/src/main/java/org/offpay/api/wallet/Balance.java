@@ -17,9 +17,22 @@ public record Balance(
     long bankTimeMillis,
     @JsonPropertyDescription(
             "True if a payment to the wallet's own address may exceed max_payment_amount.")
-        @Nullable Boolean mayUnload) {
+        @Nullable Boolean mayUnload,
+    @JsonPropertyDescription("True while the wallet is frozen, and otherwise absent.")
+        @Nullable Boolean frozen) {
   @JsonCreator
   public Balance {}
+
+  public Balance(
+      WalletId wallet,
+      long balance,
+      long escrow,
+      boolean lowerBound,
+      long requestSequence,
+      long bankTimeMillis,
+      @Nullable Boolean mayUnload) {
+    this(wallet, balance, escrow, lowerBound, requestSequence, bankTimeMillis, mayUnload, null);
+  }
 
   public Balance(
       WalletId wallet,

@@ -25,9 +25,11 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.offpay.admin.provision.ClusterProvisioner;
 import org.offpay.api.ErrorCode;
+import org.offpay.api.bank.AccountStatus;
 import org.offpay.api.bank.ChargebackRequest;
 import org.offpay.api.bank.DeviceRegistration;
 import org.offpay.api.bank.Registration;
+import org.offpay.api.bank.StatusChange;
 import org.offpay.api.bank.TransactionRequest;
 import org.offpay.api.bank.TransferRequest;
 import org.offpay.api.wallet.AllowanceRequest;
@@ -160,6 +162,23 @@ class PhoneLibraryTest {
       assertThat(shop.getWallet().listPayments(Long.MAX_VALUE, 1).get(0).refundedAmount())
           .isEqualTo(350);
     }
+  }
+
+  @Test
+  void synchronize_frozenSellerHasDeclined_uploadsOnlyOnceSheCanRefund() throws IOException {
+    OffpayPhone shop = createSeller();
+    shop.getWallet().setPayerLimit(0);
+    assertThat(sellFor(shop, createBuyer(500), 350).evaluateSale(350))
+        .isEqualTo(SaleResult.DECLINED);
+    WalletId shopId = shop.getWallet().getId();
+    cluster.callBank(BankCalls.changeStatus(shopId, new StatusChange(AccountStatus.FROZEN, "off")));
+
+    shop.synchronize();
+
+    assertThat(readBalance(shop)).isZero();
+    cluster.callBank(BankCalls.changeStatus(shopId, new StatusChange(AccountStatus.ACTIVE, "on")));
+    shop.synchronize();
+    assertThat(shop.getWallet().getSummary().received().refunded()).isEqualTo(350);
   }
 
   @Test
