@@ -12,3 +12,7 @@
 **Test.** `ConsoleOutageTest` and `TrafficCountersTest.computeSample_firstReportOfAGateway_*`.
 
 **Limit.** The feed is read for at most 200,000 events a shard, and its times are compared with the console's clock.
+
+**A race in the first fix.** It subtracted the feed's sales from a count that it had read before the status, which can wait for seconds. A sale between the two reads lowered the
+baseline, so the chart counted it twice. `ConsoleOutageTest` once summed 3 instead of 2, which fits that. A replica that was still replaying had been the first guess. `BaselineReader` now reads the count between
+two equal states of the shard, and `BaselineReaderTest` settles a sale before each call in turn. A baseline that cannot be read is tried again at the next poll.

@@ -28,17 +28,10 @@ import org.offpay.api.snapshot.LatestAudits;
 import org.offpay.banking.Audits;
 import org.offpay.banking.Policies;
 import org.offpay.cluster.config.Topology;
-import org.offpay.ledger.api.feed.FeedEvent;
-import org.offpay.ledger.api.feed.FeedRecord;
-import org.offpay.ledger.api.query.ReadFeed;
+import org.offpay.ledger.api.ShardRequest;
 import org.offpay.ledger.api.query.ReadPaymentCounts;
-import org.offpay.ledger.api.query.ReadShard;
-import org.offpay.ledger.api.query.ShardState;
-import org.offpay.ledgerclient.LedgerClient;
 import org.offpay.ledgerclient.document.ClusterDocuments;
 import org.offpay.ledgerclient.document.DocumentWatcher;
-import org.offpay.protocol.Outcome;
-import org.offpay.protocol.SignedPayment;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,8 +40,6 @@ final class ClusterMonitor implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterMonitor.class);
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
   private static final int MAX_SAMPLE_COUNT = 300;
-  private static final int FEED_PAGE_SIZE = 2_000;
-  private static final int MAX_FEED_PAGE_COUNT = 100;
 
   /**
    * The result of one poll.
@@ -159,6 +150,7 @@ final class ClusterMonitor implements AutoCloseable {
     // All counters are requested at once. readStatus may wait for an unresponsive server.
     long readAtNanos = System.nanoTime();
     Map<Integer, ReadPaymentCounts.Result> countsByShard = readPaymentCounts();
+    addMissingBaselines(countsByShard.keySet());
     TrafficCounters counters = new TrafficCounters(readAtNanos, countsByShard);
     ClusterStatus status = admin.readStatus();
     Set<Integer> silentGatewayIds = new HashSet<>();
@@ -172,7 +164,6 @@ final class ClusterMonitor implements AutoCloseable {
     boolean areAuditsConfirmed = auditsConfirmed.join();
 
     long timeMillis = System.currentTimeMillis();
-    addMissingBaselines(countsByShard);
     addSample(counters, timeMillis);
     Overview overview =
         new Overview(
@@ -213,60 +204,32 @@ final class ClusterMonitor implements AutoCloseable {
     return countsByShard;
   }
 
-  /** A shard that answers for the first time has already settled the backlog of its outage. */
-  private void addMissingBaselines(Map<Integer, ReadPaymentCounts.Result> countsByShard) {
+  /**
+   * A shard that answers for the first time has already settled the backlog of its outage. If its
+   * baseline cannot be read, it is removed from {@code shards}, and the next poll tries again.
+   */
+  private void addMissingBaselines(Set<Integer> shards) {
     TrafficCounters previous = previousCounters;
-    countsByShard.forEach(
-        (shard, counts) -> {
-          if (previous != null && !previous.hasShard(shard)) {
-            try {
-              previous.addShard(
-                  shard,
-                  new ReadPaymentCounts.Result(
-                      Math.max(0, counts.settledCount() - countPaymentsSinceStart(shard)),
-                      counts.serialConflictCount(),
-                      counts.overspendCount()));
-            } catch (CompletionException e) {
-              LOGGER.debug("The first sample of shard {} stays unknown", shard, e);
-            }
-          }
-        });
-  }
-
-  /** Reads the shard's feed backwards. */
-  private long countPaymentsSinceStart(int shard) {
-    LedgerClient ledger = admin.getLedger();
-    ShardState state = ledger.callShard(shard, new ReadShard(), POLL_INTERVAL.toMillis()).join();
-    long paymentCount = 0;
-    long end = state.feedEndPosition();
-    for (int page = 0; page < MAX_FEED_PAGE_COUNT && end > state.feedStartPosition(); page++) {
-      long start = Math.max(state.feedStartPosition(), end - FEED_PAGE_SIZE);
-      List<FeedEvent> events =
-          ledger
-              .callShard(shard, new ReadFeed(start, (int) (end - start)), POLL_INTERVAL.toMillis())
-              .join()
-              .records()
-              .stream()
-              .map(FeedRecord::decode)
-              .filter(event -> event.timeMillis() >= startMillis)
-              .toList();
-      paymentCount += events.stream().filter(ClusterMonitor::isSettledSale).count();
-      if (events.size() < end - start) {
-        break;
+    for (Integer shard : List.copyOf(shards)) {
+      if (previous != null && !previous.hasShard(shard)) {
+        try {
+          previous.addShard(
+              shard, new BaselineReader(createShardCaller(shard), startMillis).readBaseline());
+        } catch (CompletionException e) {
+          LOGGER.debug("Cannot read the baseline of shard {}", shard, e);
+          shards.remove(shard);
+        }
       }
-      end = start;
     }
-    return paymentCount;
   }
 
-  private static boolean isSettledSale(FeedEvent event) {
-    return event instanceof FeedEvent.PaymentDecided payment
-        && payment.decision().outcome() == Outcome.SETTLED
-        && !SignedPayment.decode(payment.signedPayment())
-            .payment()
-            .payee()
-            .wallet()
-            .equals(event.wallet());
+  private BaselineReader.ShardCaller createShardCaller(int shard) {
+    return new BaselineReader.ShardCaller() {
+      @Override
+      public <R> R call(ShardRequest<R> request) {
+        return admin.getLedger().callShard(shard, request, POLL_INTERVAL.toMillis()).join();
+      }
+    };
   }
 
   private void addSample(TrafficCounters counters, long timeMillis) {
