@@ -51,41 +51,59 @@ final class RowAmounts {
       sumsBefore[index + 1] = sumsBefore[index] + amounts.getLong(index);
     }
     BitSet indexes = new BitSet();
+    BitSet groupedIndexes = new BitSet();
     for (int index = 0; index < count; index++) {
       long amount = amounts.getLong(index);
       // Many files credit everyone the same, so an equal neighbour alone is no evidence.
       int minRowCount = labelledIndexes.get(index) ? 1 : 2;
       int start = Arrays.binarySearch(sumsBefore, sumsBefore[index] - amount);
       int end = Arrays.binarySearch(sumsBefore, sumsBefore[index + 1] + amount);
-      indexes.set(
-          index,
-          2 * amount == total
-              || (start >= 0 && index - start >= minRowCount)
-              || end - (index + 1) >= minRowCount);
+      boolean sumsRowsBefore = start >= 0 && index - start >= minRowCount;
+      boolean sumsRowsAfter = !sumsRowsBefore && end - (index + 1) >= minRowCount;
+      if (2 * amount == total || sumsRowsBefore || sumsRowsAfter) {
+        indexes.set(index);
+        groupedIndexes.set(sumsRowsBefore ? start : index, sumsRowsAfter ? end : index + 1);
+      }
     }
-    addPairedRows(indexes, 0, count);
-    // Rows, subtotals and a grand total each make a third of the sum.
-    if (count > 0 && 3 * amounts.getLong(0) == total) {
-      addPairedRows(indexes, 1, count);
+    addPairedRows(indexes, groupedIndexes, 0, count);
+    if (count > 0 && mayBeGrandTotal(0)) {
+      addPairedRows(indexes, groupedIndexes, 1, count);
+      indexes.set(0, !indexes.isEmpty());
     }
-    if (count > 0 && 3 * amounts.getLong(count - 1) == total) {
-      addPairedRows(indexes, 0, count - 1);
+    if (count > 0 && mayBeGrandTotal(count - 1)) {
+      addPairedRows(indexes, groupedIndexes, 0, count - 1);
+      indexes.set(count - 1, !indexes.isEmpty());
     }
     return indexes.stream().mapToObj(lineNumbers::getLong).toList();
   }
 
+  /** Rows, subtotals and a grand total each make a third of the sum. */
+  private boolean mayBeGrandTotal(int index) {
+    long amount = amounts.getLong(index);
+    return 3 * amount == total && amounts.longStream().allMatch(other -> other <= amount);
+  }
+
   /**
-   * Adds every second row if the range consists of differing groups of one row and its subtotal.
+   * Adds every second row of each run outside {@code groupedIndexes} that consists of groups of one
+   * row and its subtotal. In a file without other groups, their amounts must differ.
    */
-  private void addPairedRows(BitSet indexes, int fromIndex, int toIndex) {
-    int[] secondIndexes =
-        IntStream.iterate(fromIndex + 1, index -> index < toIndex, index -> index + 2).toArray();
-    if (2 * secondIndexes.length == toIndex - fromIndex
-        && IntStream.of(secondIndexes)
-            .allMatch(index -> amounts.getLong(index) == amounts.getLong(index - 1))
-        && IntStream.of(secondIndexes)
-            .anyMatch(index -> amounts.getLong(index) != amounts.getLong(fromIndex))) {
-      IntStream.of(secondIndexes).forEach(indexes::set);
+  private void addPairedRows(BitSet indexes, BitSet groupedIndexes, int fromIndex, int toIndex) {
+    int start = groupedIndexes.nextClearBit(fromIndex);
+    while (start < toIndex) {
+      int nextGroup = groupedIndexes.nextSetBit(start);
+      int end = nextGroup < 0 ? toIndex : Math.min(nextGroup, toIndex);
+      long firstAmount = amounts.getLong(start);
+      int[] secondIndexes =
+          IntStream.iterate(start + 1, index -> index < end, index -> index + 2).toArray();
+      if (2 * secondIndexes.length == end - start
+          && IntStream.of(secondIndexes)
+              .allMatch(index -> amounts.getLong(index) == amounts.getLong(index - 1))
+          && (!groupedIndexes.isEmpty()
+              || IntStream.of(secondIndexes)
+                  .anyMatch(index -> amounts.getLong(index) != firstAmount))) {
+        IntStream.of(secondIndexes).forEach(indexes::set);
+      }
+      start = groupedIndexes.nextClearBit(end);
     }
   }
 }

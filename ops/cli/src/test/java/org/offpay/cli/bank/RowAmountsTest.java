@@ -19,13 +19,14 @@ class RowAmountsTest {
     "150 100 50, 1",
     "100 150 0 50, 2",
     "100 100, 1 2",
-    "10 10 20 7 7, 3",
-    "20 10 10 7 7, 1",
-    "10 10 20 7 7 27, 3",
-    "27 10 10 20 7 7, 4",
+    "10 10 20 7 7, 3 5",
+    "20 10 10 7 7, 1 5",
+    "10 10 20 7 7 27, 3 5 6",
+    "27 10 10 20 7 7, 1 4 6",
     "5 5 7 7, 2 4",
-    "5 5 7 7 12, 2 4",
-    "12 5 5 7 7, 3 5",
+    "7 7 10 20 30 9 9 4 8 12, 2 5 7 10",
+    "5 5 7 7 12, 2 4 5",
+    "12 5 5 7 7, 1 3 5",
     "10 20 5 35 7 42, 4 6",
     "7 10 20 5 35 42, 5",
     "70 10 20 30 90, 4",
@@ -45,7 +46,7 @@ class RowAmountsTest {
   }
 
   @Property(seed = "1", tries = 300)
-  void findLinesWithTotals_groupedReport_findsEverySubtotal(
+  void findLinesWithTotals_groupedReport_findsEveryTotal(
       @ForAll @Size(min = 1, max = 6)
           List<@Size(min = 2, max = 6) List<@LongRange(min = 1, max = 9) Long>> groups,
       @ForAll boolean hasGrandTotal) {
@@ -58,6 +59,7 @@ class RowAmountsTest {
     }
     if (hasGrandTotal) {
       amounts.add(amounts.stream().mapToLong(Long::longValue).sum() / 2);
+      expectedLines.add((long) amounts.size());
     }
     assertThat(findLines(amounts)).containsAll(expectedLines);
   }
