@@ -316,6 +316,9 @@ final class DayCommand {
     Set<String> references = new HashSet<>();
     CsvTable.open(file, file, List.of(column), padding.getRule())
         .readRows(row -> references.add(row.getIdentifier(column)));
+    if (references.isEmpty()) {
+      throw new IllegalArgumentException(file + " has no rows below its header");
+    }
     return references;
   }
 

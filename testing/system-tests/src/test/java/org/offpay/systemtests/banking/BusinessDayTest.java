@@ -95,6 +95,12 @@ class BusinessDayTest {
                 .runOffpay("bank day report", secondDay.date(), "--merchants", merchantFile)
                 .requireSuccess())
         .contains(",EUR,1,0.40,0.00,3.00,0.00,0.00,-2.60,11.15");
+    Files.writeString(merchantFile, "wallet_reference\n");
+    assertThat(
+            cluster
+                .runOffpay("bank day pay", firstDay.date(), "--merchants", merchantFile)
+                .requireFailure())
+        .contains("no rows");
     checkStatement(firstDay);
     checkPayouts(firstDay, frozen);
     checkCalendarStatement();
