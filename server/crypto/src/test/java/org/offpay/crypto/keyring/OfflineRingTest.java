@@ -67,6 +67,16 @@ class OfflineRingTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"PT0S, 101", "PT1H, 771", "P1D, 1032", "P365D, 1515"})
+  void restoreBank_backupOfAGivenAge_usesExactIds(Duration delay, int expectedId)
+      throws IOException {
+    KeyRing restored = restoreWithoutRecord(delay);
+
+    assertThat(restored.getActiveKey(KeyKind.SIGNING).id()).isEqualTo(expectedId);
+    assertThat(restored.getActiveKey(KeyKind.SEALING).id()).isEqualTo(expectedId);
+  }
+
   @Test
   void restoreBank_offlineRingOlderThanBackup_usesTheBackups() throws IOException {
     assertThat(

@@ -382,6 +382,7 @@ class BackupFaultTest {
   @Test
   void restore_againWithOutdatedOfflineDirectory_keepsTheFirstKeysAndReusesNoId()
       throws IOException {
+    Instant start = Instant.now();
     BackupWriter.writeBackup(test.getCluster().getAdmin(), getBackup().path());
     List<KeyRing> rings = new ArrayList<>();
     for (String name : List.of("first", "second")) {
@@ -395,8 +396,12 @@ class BackupFaultTest {
 
     int firstId = rings.get(0).getActiveKey(KeyKind.SIGNING).id();
     int secondId = rings.get(1).getActiveKey(KeyKind.SIGNING).id();
-    assertThat(firstId).isGreaterThanOrEqualTo(101);
-    assertThat(secondId).isGreaterThanOrEqualTo(firstId + 100);
+    // The ids depend on the backup's age; OfflineRingTest has their exact values. The ledger's time
+    // at the backup can precede the start by a heartbeat.
+    double maxAgeSeconds = Duration.between(start, Instant.now()).toSeconds() + 5;
+    int maxIncrement = 100 + (int) (Short.MAX_VALUE * Math.log1p(maxAgeSeconds) / 400);
+    assertThat(firstId - 1).isBetween(100, maxIncrement);
+    assertThat(secondId - firstId).isBetween(100, maxIncrement);
     assertThat(rings.get(1).entries())
         .filteredOn(entry -> entry.kind() == KeyKind.SIGNING)
         .extracting(KeyEntry::id)

@@ -203,8 +203,9 @@ class RestoreModelTest {
   /** The operator pays at any time, even at the bank's expense. */
   private void repeatEverythingOnce(LocalCluster restored) throws Exception {
     List<Callable<?>> actions = new ArrayList<>();
-    bank.listRepeatableCalls()
-        .forEach(call -> actions.add(() -> repeatCall(call) || openCalls.add(call)));
+    for (ApiCall<?> call : bank.listRepeatableCalls()) {
+      actions.add(() -> !repeatCall(call) && isLeftToSender(call) && openCalls.add(call));
+    }
     histories.forEach(
         history -> history.listPhones().forEach(phone -> actions.add(phone::tryRecover)));
     for (String options : List.of("", "", " --cover-shortfall", " --cover-shortfall")) {
@@ -284,6 +285,12 @@ class RestoreModelTest {
     assertThatThrownBy(() -> bank.executeOnce(deposit)).isInstanceOf(ApiException.class);
     assertThat(bank.readWallet(wallet).funds().balance()).isZero();
     return wallet;
+  }
+
+  /** Any other open call is sent only once, so that {@code claims pay --all} must apply it. */
+  private static boolean isLeftToSender(ApiCall<?> call) {
+    return call.target()
+        .matches(".*/(deposits|withdrawals|transfers|chargebacks|compensations)(\\?.*)?");
   }
 
   private boolean repeatCall(ApiCall<?> call) throws IOException {
