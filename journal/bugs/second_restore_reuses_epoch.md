@@ -20,5 +20,7 @@ since the backup's end: 670 after an hour, 930 after a day, 1,410 after a year. 
 
 **What remains.** Ids can still collide or fall if the second backup is no older, at its restore, than the first was, or if the first cluster rotated more keys than the difference.
 Only wider ids, which released phones cannot read, would exclude that. A bank now has ids for about 80 restores instead of 327.
+The case `second_restore_lowers_key_ids` restores a backup of 3 minutes and then one of 1 minute: the ids fall from 531 to 424, both phones synchronize without an error,
+and the seller's receipt for 7.00 has no money behind it.
 
 **Cost.** A restore writes to the backup, and warns if it cannot.

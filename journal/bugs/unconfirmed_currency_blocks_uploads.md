@@ -13,3 +13,4 @@ bank id in `cluster.json` if it has one, and accepts a gateway that answers `una
 **Test.** The script of this name in `tools/known-issues/regressions`.
 
 **Limit.** `wallet sync` uploads, but still exits with 1 until the confirmation: without the new keys it can verify no verdict. So the script checks the gateway's verdicts, where it had expected the command's summary.
+That expectation is now the known issue `unconfirmed_currency_fails_sync`.
