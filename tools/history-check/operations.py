@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 import history
 from client import RETRYABLE_STATUSES, Client, Request, Wallet, generate_attempts
 from cluster import GATEWAYS
-from protocol import OUTCOMES, WalletKey, compute_payment_id, seal_with_ticket
+from protocol import OUTCOMES, WalletKey, compute_payment_id, negate_signature, seal_with_ticket
 from recorder import Recorder, get_time_us
 from sync_client import Reply, SyncClient
 from sync_protocol import AVAILABLE_BALANCE
@@ -176,8 +176,12 @@ class Operations:
         return copies
 
     def seal_payment(self, payment: SignedPayment, intact: bool = True) -> Copy:
-        """Mostly uses a ticket, if there is one. A copy that is not intact has a wrong `s`."""
-        content = payment.content[:-1] + bytes([payment.content[-1] ^ (not intact)])
+        """Mostly uses a ticket, if there is one. A copy that is not intact has a wrong `s`.
+
+        Some copies have another valid signature, which must not change the verdict.
+        """
+        content = negate_signature(payment.content) if random.random() < 0.2 else payment.content
+        content = content[:-1] + bytes([content[-1] ^ (not intact)])
         ticket_book = payment.allowance.get("ticket_book")
         if ticket_book and random.random() < 0.8:
             serial_index = payment.record.serial - payment.allowance["first_serial"]

@@ -28,6 +28,7 @@ CERTIFICATE_BYTES = 116
 VERDICT_BYTES = 109
 TICKET_FLAG = 0x8000
 DROP_DAY = 2**31 - 1
+P256_ORDER = 0xFFFFFFFF00000000FFFFFFFFFFFFFFFFBCE6FAADA7179E84F3B9CAC2FC632551
 
 
 def encode_bytes(content: bytes) -> bytes:
@@ -36,6 +37,12 @@ def encode_bytes(content: bytes) -> bytes:
 
 def compute_payment_id(signed_payment: bytes) -> bytes:
     return sha256(signed_payment[:PAYMENT_BODY_BYTES]).digest()
+
+
+def negate_signature(signed_payment: bytes) -> bytes:
+    """Returns the same payment with its other valid signature, which has `-s` instead of `s`."""
+    s = int.from_bytes(signed_payment[-32:], "big")
+    return signed_payment[:-32] + (P256_ORDER - s).to_bytes(32, "big")
 
 
 def encode_header(key_id: int, signed_payment: bytes) -> bytes:

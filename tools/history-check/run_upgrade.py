@@ -6,7 +6,7 @@ import re
 import signal
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import closing, contextmanager
 from datetime import UTC, datetime
 from pathlib import Path
@@ -100,10 +100,26 @@ def change_gateway_roles(cluster: Cluster, traffic: Traffic, **gateways_by_role:
     log_progress(f"changed the gateways' roles to {gateways_by_role}")
 
 
+def sum_metric(cluster: Cluster, servers: Iterable[str], series_pattern: str) -> float:
+    pattern = re.compile(rf"^{series_pattern} (\S+)$", re.MULTILINE)
+    pages = (cluster.fetch_monitoring_page(server, "/metrics") or "" for server in servers)
+    return sum(float(value) for page in pages for value in pattern.findall(page))
+
+
 def count_accepted_datagrams(cluster: Cluster) -> float:
-    pattern = r'^offpay_gateway_datagrams_total\{.*handling="accepted".*\} (\S+)$'
-    pages = (cluster.fetch_monitoring_page(gateway, "/metrics") or "" for gateway in GATEWAYS)
-    return sum(float(count) for page in pages for count in re.findall(pattern, page, re.MULTILINE))
+    return sum_metric(cluster, GATEWAYS, r'offpay_gateway_datagrams_total\{.*handling="accepted".*')
+
+
+def share_keys(cluster: Cluster) -> None:
+    """From now on nodes sign the copies of payments whose first receipts gateways have signed."""
+    cluster.run_command("keys", "share")
+    wait_until(
+        lambda: all(
+            sum_metric(cluster, [node], "offpay_node_verdicts_signed_total") for node in NODES
+        ),
+        "every node signs verdicts",
+    )
+    log_progress("shared the keys with the nodes")
 
 
 def verify_wallets(cluster: Cluster, wallets: TerminalWallets, old: Path) -> None:
@@ -164,6 +180,7 @@ def run_upgrade(arguments: argparse.Namespace) -> bool:
         operations.uses_sync = True
         wait_until(lambda: count_accepted_datagrams(cluster), "a gateway accepts a datagram")
         cluster.distribution = new
+        share_keys(cluster)
         separate_roles = {"bank": [GATEWAYS[-1]], "public": list(GATEWAYS[:-1])}
         for roles in separate_roles, {"both": list(GATEWAYS)}, separate_roles:
             change_gateway_roles(cluster, traffic, **roles)

@@ -125,8 +125,16 @@ class Traffic:
         operations.read_balance(payment.payee)
 
     def _upload_late_copies(self) -> None:
-        if copies := self.operations.settled_copies:
-            self.operations.upload_copies(random.choices(copies, k=32))
+        operations = self.operations
+        if operations.settled_copies:
+            copies = random.choices(operations.settled_copies, k=32)
+            # No gateway has a cached verdict for a new packet, so the shard must answer these.
+            resealed = [
+                operations.seal_payment(copy.payment, intact)
+                for copy in copies[:4]
+                for intact in (False, True)
+            ]
+            operations.upload_copies(resealed + copies)
 
     def _refund_payment(self) -> None:
         recent_payments = (copy.payment for copy in self.operations.settled_copies[-3:])
