@@ -89,7 +89,7 @@ final class PacketCopyService implements ServiceHandler, AutoCloseable {
   private final BlockingQueue<QueuedCall> queue = new LinkedBlockingQueue<>();
   private final ExecutorService thread = CriticalThreads.createScheduler("packet-copies");
 
-  /** Oldest first. */
+  /** In the order in which they are offered: a new or fetched file is last. */
   private final Map<Long, StoredFile> filesById = new LinkedHashMap<>();
 
   /** The files that have not been fetched yet, so their deletion cannot remove unread records. */
@@ -226,13 +226,16 @@ final class PacketCopyService implements ServiceHandler, AutoCloseable {
 
   private @Nullable CopyFile fetchFile(Fetch fetch) {
     long nowNanos = clockNanos.getAsLong();
-    for (StoredFile file : filesById.values()) {
+    for (StoredFile file : List.copyOf(filesById.values())) {
       if (nowNanos - file.nextFetchNanos < 0
           || fetch.excludedPartitions().contains(file.partition)) {
         continue;
       }
       file.nextFetchNanos = nowNanos + LEASE_NANOS;
       openFilesByPartition.remove(file.partition, file);
+      // Files whose replays keep failing must not starve the others.
+      filesById.remove(file.id);
+      filesById.put(file.id, file);
       try {
         return new CopyFile(file.id, file.partition, readRecords(file, nowNanos));
       } catch (IOException e) {

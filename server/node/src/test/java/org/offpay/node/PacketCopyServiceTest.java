@@ -56,6 +56,21 @@ class PacketCopyServiceTest {
     }
   }
 
+  @Test
+  void fetch_earlierFilesAreNeverDeleted_offersEachFileInTurn(@TempDir Path directory)
+      throws IOException {
+    try (PacketCopyService service = new PacketCopyService(directory, clockNanos::get)) {
+      for (long id = 1; id <= 3; id++) {
+        var store = new PacketCopyCall.Store(0, new byte[1], id);
+        executeCall(service, new PacketCopyCall(store, null, null));
+      }
+
+      assertThat(List.of(10, 20, 30, 40))
+          .map(seconds -> fetchAt(service, seconds, null).file().id())
+          .containsExactly(1L, 2L, 3L, 1L);
+    }
+  }
+
   private PacketCopyCall.Result fetchAt(
       PacketCopyService service, int seconds, Long deletedFileId) {
     clockNanos.set(TimeUnit.SECONDS.toNanos(seconds));

@@ -32,6 +32,8 @@ public final class CopyReplayer implements AutoCloseable {
   /** A failed gateway's backlog needs as large a share of the workers as this gateway's own. */
   private static final int MAX_BACKLOG_REPLAYS = PartitionSpool.MAX_REPLAYING_FILES;
 
+  private record FileReplay(long fileId, int partition, boolean isDecided) {}
+
   private final ShardClient client;
   private final Scheduler scheduler;
   private final Spool spool;
@@ -86,7 +88,10 @@ public final class CopyReplayer implements AutoCloseable {
     }
   }
 
-  /** Replays one file after another, until the node has none or one remains undecided. */
+  /**
+   * Replays one file after another, until the node offers none or a backlog file remains undecided.
+   * A shard that refuses the junk in one file still decides the valid payments in the next.
+   */
   private void replayFiles(int nodeId, @Nullable Long decidedFileId) {
     ByteBudget.Lease lease = isClosed ? null : spool.budget.tryReserve(WorkClass.REPLAY, 0);
     if (lease == null) {
@@ -106,19 +111,21 @@ public final class CopyReplayer implements AutoCloseable {
                 handleResult(nodeId, Cbor.decode(response, PacketCopyCall.Result.class), lease),
             scheduler)
         .whenCompleteAsync(
-            (fileId, error) -> {
+            (replay, error) -> {
               lease.release();
               replayCountsByNodeId.computeIfPresent(
                   nodeId, (id, count) -> count == 1 ? null : count - 1);
-              if (fileId != null) {
-                replayFiles(nodeId, fileId);
+              if (replay != null && replay.isDecided()) {
+                replayFiles(nodeId, replay.fileId());
+              } else if (replay != null && replay.partition() >= 0) {
+                replayFiles(nodeId, null);
               }
             },
             scheduler);
   }
 
-  /** Completes with the id of the result's file once all of its packets are decided, or null. */
-  private CompletableFuture<@Nullable Long> handleResult(
+  /** Completes after the replay of the result's file, or with null if it has none. */
+  private CompletableFuture<@Nullable FileReplay> handleResult(
       int nodeId, PacketCopyCall.Result result, ByteBudget.Lease lease) {
     CopyFile file = result.file();
     if (file == null) {
@@ -138,7 +145,8 @@ public final class CopyReplayer implements AutoCloseable {
         file.partition() == Partition.UNOPENED.id()
             ? adoptBacklog(nodeId, packets, file.records().length)
             : replayer.apply(packets);
-    return replay.<@Nullable Long>thenApply(isFinished -> isFinished ? file.id() : null);
+    return replay.<@Nullable FileReplay>thenApply(
+        isDecided -> new FileReplay(file.id(), file.partition(), isDecided));
   }
 
   /** Replays them like a recovered spool file, which moves those of an unavailable shard away. */
