@@ -1,7 +1,9 @@
 package org.offpay.transport;
 
 import io.netty.buffer.ByteBuf;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -20,6 +22,8 @@ final class NodeRoute {
   private static final int MAX_POLL_COUNT = 75;
   private static final long CONGESTION_LIFETIME_MILLIS = 60_000;
 
+  private record Waiter(CompletableFuture<Boolean> result, long lastPollIndex) {}
+
   private final int nodeId;
   private final NodeLink direct;
   private final Scheduler scheduler;
@@ -30,6 +34,10 @@ final class NodeRoute {
   private volatile boolean isDirectCongested;
   private boolean isRelayed;
   private boolean isClosed;
+  private long pollIndex;
+
+  /** Oldest first. They share one poll, because an outage fails thousands of calls a second. */
+  private final Queue<Waiter> waiters = new ArrayDeque<>();
 
   /** All links must run on the thread of {@code scheduler}. */
   NodeRoute(
@@ -60,7 +68,10 @@ final class NodeRoute {
     scheduler.execute(
         () -> {
           openRelayedLinks();
-          pollLinks(result, MAX_POLL_COUNT);
+          waiters.add(new Waiter(result, pollIndex + MAX_POLL_COUNT));
+          if (waiters.size() == 1) {
+            pollLinks();
+          }
         });
     // The scheduler drops its tasks when the transport closes.
     return result.completeOnTimeout(
@@ -102,14 +113,18 @@ final class NodeRoute {
         : relayedLinks.stream().filter(NodeLink::isResponsive).findFirst().orElse(direct);
   }
 
-  private void pollLinks(CompletableFuture<Boolean> result, int remainingPollCount) {
+  /** Repeats while there are waiters. */
+  private void pollLinks() {
     boolean isResponsive = selectLink().isResponsive();
     boolean mayConnect =
         direct.hasConnection() || relayedLinks.stream().anyMatch(NodeLink::hasConnection);
-    if (isResponsive || !mayConnect || remainingPollCount == 0) {
-      result.complete(isResponsive);
-    } else {
-      scheduleTask(() -> pollLinks(result, remainingPollCount - 1), POLL_INTERVAL_MILLIS);
+    while (!waiters.isEmpty()
+        && (isResponsive || !mayConnect || waiters.element().lastPollIndex() <= pollIndex)) {
+      waiters.remove().result().complete(isResponsive);
+    }
+    pollIndex++;
+    if (!waiters.isEmpty()) {
+      scheduleTask(this::pollLinks, POLL_INTERVAL_MILLIS);
     }
   }
 
