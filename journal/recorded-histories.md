@@ -82,6 +82,7 @@ The servers reported each other unresponsive even before the first fault. It was
 Seed 2 failed again on 5e10436a, on four cores of its own that the servers nearly saturated: 371 verdicts were late, the longest upload took 60 s, 7 payments were decided after 97 to 116 s,
 and 8 reads failed check 7. The history check found no other violation. The last two findings fit hang-ups that were lost with a wiped gateway, but were not traced.
 On 4186fb5b and the same cores, the benchmark passed and 143 verdicts were late, so a regression is not excluded. Seeds 3 and 4 did not finish on these builds.
+A later failure of seed 3 [was traced](bugs/campaign_late_verdicts.md).
 
 ## Features under faults
 

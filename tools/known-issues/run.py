@@ -39,6 +39,7 @@ SLOW_CASES = {
     "upgraded_restore_undoes_new_policy",
     "full_disk_multiplies_copies",
     "late_receipts_under_overload",
+    "outage_stalls_starved_gateway",
     "paused_server_stays_unresponsive",
 }
 # These saturate several cores, which would disturb the tests that run beside them.

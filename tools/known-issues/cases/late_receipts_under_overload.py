@@ -5,13 +5,12 @@ It depends on the machine's speed, needs 4 cores and takes about 3 minutes. CONT
 2,000 uploads a second.
 """
 
-import json
-import os
-import subprocess
-import sys
-from pathlib import Path
+from typing import Any
 
-workload = {
+from support.benchmark import list_late_payments
+from support.harness import IS_CONTROL, report_violations
+
+workload: dict[str, Any] = {
     "name": "small-overload-slow-disk",
     "wallet_count": 20000,
     "payer_count": 15000,
@@ -28,25 +27,6 @@ workload = {
     ],
     "faults": [{"at_s": 1, "action": "slow_disk", "target": "node", "count": 3, "duration_s": 23}],
 }
-if os.environ.get("CONTROL") == "1":
+if IS_CONTROL:
     workload["phases"][0]["uploads_per_s"] = 2000
-directory = Path(os.environ["RUN_DIRECTORY"])
-(directory / "workload.json").write_text(json.dumps(workload))
-server_cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[:3]))
-result = subprocess.run(
-    [
-        sys.argv[1],
-        "bench",
-        "--workload",
-        directory / "workload.json",
-        "--report",
-        directory / "report.json",
-        "--cpus",
-        server_cores,
-    ],
-    stdout=subprocess.PIPE,
-    stderr=subprocess.STDOUT,
-    text=True,
-)
-print(result.stdout)
-sys.exit(1 if "s after delivery" in result.stdout else 2 if result.returncode else 0)
+report_violations(list_late_payments(workload))
