@@ -63,3 +63,7 @@ The limit of 256 was only a diagnosis. Beyond it a hang-up that waits for a shar
 
 Seed 3 ran once more, unchanged, on b458a41c and five cores, and passed both checkers. That shows no fix. Faults choose the current leader and the busiest gateway, so they hit other servers, and the outages lasted 39 s instead of 87 s.
 Its `rpc-io` threads were still saturated during the outage.
+
+Seed 2 ran once, unchanged, on b458a41c with the shared poll, and **failed**: the benchmark passed, but the history check found 6 copies of 4 payments whose verdicts took 32 to 36 s. All four had been decided within 4 s of those uploads, or earlier.
+Shard 0 had no majority from second 8 to about 40. Gateways 0 and 2 restarted cold into that outage, and delivered almost no receipts of shards 1 and 2 until seconds 45 and 55, with the same log messages. gateway-1 served those shards until it was killed at second 37.
+That fits this cause, but no heap was examined. Seed 2's [earlier failures](../recorded-histories.md) are still untraced; their 7 payments that were decided after about 100 s did not recur.
