@@ -1,6 +1,6 @@
 # After a long outage, a gateway settled almost nothing for a minute
 
-`outage_stalls_starved_gateway`. Found by seed 3 of the fault campaign, on a build with the expiry margin. Every run below shared its cores with other work, at load averages of 35 to 85, so the times are rough.
+`outage_stalls_starved_gateway`. Found by seed 3 of the fault campaign, on a build with the expiry margin. Every run below shared its cores with other work, at load averages of up to 85, so the times are rough.
 
 **Symptom.** The benchmark reported 198 violations and 1,632 late receipts, and the history check 3 late verdicts. The history check found no other violation.
 
@@ -41,6 +41,7 @@ Both are in 0.7.0, and neither involves expiry.
 | That, and at most 256 stores in progress | Passed; the longest upload took 89 s; 1.8 GiB resident | 67 | 76 |
 
 Heap histograms paused the first two runs for some seconds, and the machine was less busy during the third.
+The known issue's case, with a simpler workload, failed on the second build even at a load average of 12 to 20: the nodes were ready at second 57, and the first snapshot came at 105.
 
 **Wrong guess.** The polls looked like the whole cause, because of that million tasks. Removing them did not shorten the stall.
 

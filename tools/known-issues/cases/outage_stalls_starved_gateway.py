@@ -1,7 +1,7 @@
 """A cold gateway takes 3,500 uploads a second while no shard has a majority for 35 s. Its payments
 must settle within 30 s of the nodes' return.
 
-It depends on the machine's speed and load, needs 4 cores and takes about 4 minutes. CONTROL=1
+It depends on the machine's speed and load, needs 4 cores and takes about 3 minutes. CONTROL=1
 sends 300 uploads a second.
 """
 
