@@ -41,6 +41,7 @@ SLOW_CASES = {
     "late_receipts_under_overload",
     "outage_stalls_starved_gateway",
     "paused_server_stays_unresponsive",
+    "spooled_forgeries_delay_pending_payments",
 }
 # These saturate several cores, which would disturb the tests that run beside them.
 LOAD_REGRESSIONS = {
