@@ -26,6 +26,7 @@ import org.offpay.ledger.api.Limits;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.command.PutDocument;
 import org.offpay.ledger.api.query.GetDocument;
+import org.offpay.ledger.api.query.ReadRestoreStatus;
 import org.offpay.ledger.api.query.ReadShard;
 import org.offpay.ledger.api.query.ReadWallet;
 import org.offpay.ledger.api.query.ScanStatement;
@@ -43,7 +44,13 @@ public record BusinessDays(BankContext bank, Policies policies) {
   private static final int MAX_STORED_DAY_COUNT = 400;
 
   public CompletableFuture<BusinessDayList> listDays() {
-    return readDocument().thenApply(document -> new BusinessDayList(decodeDays(document)));
+    return readDocument()
+        .thenCombine(
+            bank.ledger().callShard(0, new ReadRestoreStatus()),
+            (document, restore) ->
+                new BusinessDayList(
+                    decodeDays(document),
+                    restore.isRecovering() ? restore.versionFloorMillis() : null));
   }
 
   public CompletableFuture<BusinessDay> closeDay(DayClosing closing, String actor) {

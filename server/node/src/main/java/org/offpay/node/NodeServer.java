@@ -185,8 +185,7 @@ public final class NodeServer implements AutoCloseable {
         0,
         AllowanceLimit.POLL_INTERVAL_MILLIS,
         TimeUnit.MILLISECONDS);
-    ShardServer.registerServices(
-        server, new ReplicaRouter(nodeId, replicas, () -> topology.getCurrent().version()));
+    ShardServer.registerServices(server, new ReplicaRouter(nodeId, replicas, topology));
     Path copyDirectory = dataPath.resolve(FileNames.PACKET_COPY_DIRECTORY);
     server.register(
         Service.PACKET_COPIES,

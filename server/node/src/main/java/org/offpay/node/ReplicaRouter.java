@@ -6,10 +6,11 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongSupplier;
+import org.offpay.cluster.config.Topology;
 import org.offpay.ledger.api.Reply;
 import org.offpay.ledger.api.ShardRequest;
 import org.offpay.ledger.api.query.Query;
+import org.offpay.ledgerclient.document.DocumentWatcher;
 import org.offpay.ledgerclient.shard.NodeStatus;
 import org.offpay.ledgerclient.shard.NotLeaderException;
 import org.offpay.ledgerclient.shard.ShardHandler;
@@ -21,12 +22,12 @@ import org.offpay.node.replica.ShardReplica;
 final class ReplicaRouter implements ShardHandler {
   private final int nodeId;
   private final HostedReplicas replicas;
-  private final LongSupplier topologyVersion;
+  private final DocumentWatcher<Topology> topology;
 
-  ReplicaRouter(int nodeId, HostedReplicas replicas, LongSupplier topologyVersion) {
+  ReplicaRouter(int nodeId, HostedReplicas replicas, DocumentWatcher<Topology> topology) {
     this.nodeId = nodeId;
     this.replicas = replicas;
-    this.topologyVersion = topologyVersion;
+    this.topology = topology;
   }
 
   @Override
@@ -56,11 +57,16 @@ final class ReplicaRouter implements ShardHandler {
   }
 
   @Override
+  public boolean isShardActive(int shard) {
+    return shard < topology.getValue().getActiveShardCount();
+  }
+
+  @Override
   public CompletableFuture<NodeStatus> getStatus() {
     return CompletableFuture.completedFuture(
         new NodeStatus(
             nodeId,
-            topologyVersion.getAsLong(),
+            topology.getCurrent().version(),
             replicas.listStatuses(),
             ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now())));
   }

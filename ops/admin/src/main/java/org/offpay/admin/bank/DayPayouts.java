@@ -69,11 +69,29 @@ public record DayPayouts(BankSession bank, DayReport report, boolean sweeps, boo
       throw new IllegalStateException(
           "a merchant is not registered: repeat the registration that a restore lost; 'offpay audit --full' names it");
     }
+    Long restoredAtMillis = bank.execute(BankCalls.listDays()).restoredAtMillis();
+    boolean mayHaveLostPayouts =
+        restoredAtMillis != null && report.day().toMillis() <= restoredAtMillis;
     for (int start = 0; start < planned.size(); start += BATCH_SIZE) {
       List<Payout> checked =
           checkPayouts(planned.subList(start, Math.min(start + BATCH_SIZE, planned.size())));
+      if (mayHaveLostPayouts) {
+        checked = checked.stream().map(DayPayouts::refuseIfDue).toList();
+      }
       handler.handlePage(isDryRun ? checked : sendPayouts(checked));
     }
+  }
+
+  /** The old cluster may have paid more under this reference than the restored events add up to. */
+  private static Payout refuseIfDue(Payout payout) {
+    return payout.state() == PayoutState.DUE
+        ? payout.withResult(
+            payout.amount(),
+            PayoutState.NOT_PAID,
+            "a restore may have lost this payout: repeat the paid rows of the saved list with"
+                + " 'offpay bank import-payouts --shared-references --ignore-unknown-columns',"
+                + " then pay the next day with --sweep")
+        : payout;
   }
 
   /** A refund or fee after the cut-off can leave less than the day's amount. */

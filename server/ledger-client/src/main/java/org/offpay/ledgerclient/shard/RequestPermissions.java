@@ -1,6 +1,7 @@
 package org.offpay.ledgerclient.shard;
 
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.offpay.cluster.config.Topology;
 import org.offpay.cluster.tls.Identity;
 import org.offpay.cluster.tls.Role;
@@ -102,11 +103,12 @@ final class RequestPermissions {
    * Decodes a request, or throws {@code FORBIDDEN}. A public gateway's is parsed only if its type
    * is public.
    */
-  static ShardRequest<?> decodePermitted(Identity caller, byte[] encodedRequest) {
+  static ShardRequest<?> decodePermitted(
+      Identity caller, byte[] encodedRequest, BooleanSupplier isShardActive) {
     Class<?> type = ShardCodec.getRequestType(encodedRequest);
     if (caller.role() != Role.PUBLIC_GATEWAY || PUBLIC_REQUESTS.contains(type)) {
       ShardRequest<?> request = ShardCodec.decodeRequest(encodedRequest);
-      if (isAllowed(caller, request)) {
+      if (isAllowed(caller, request, isShardActive)) {
         return request;
       }
     }
@@ -114,7 +116,8 @@ final class RequestPermissions {
         RpcException.Reason.FORBIDDEN, caller + " may not send " + type.getSimpleName());
   }
 
-  private static boolean isAllowed(Identity caller, ShardRequest<?> request) {
+  private static boolean isAllowed(
+      Identity caller, ShardRequest<?> request, BooleanSupplier isShardActive) {
     if (request instanceof ReportBacklog report) {
       return caller.role().isGateway()
           && caller.name().equals(Identity.ofGateway(report.gatewayId()).name());
@@ -145,12 +148,12 @@ final class RequestPermissions {
       case GATEWAY, BANK_GATEWAY -> !isTransferStep && !changesCluster(request);
       case OPERATOR -> !isTransferStep;
       case AUDITOR, SUPPORT, FUNDING, FRAUD -> isRead(request);
-      // An added shard also gets the feed's consumers and setting.
+      // add-shards copies the feed's consumers and setting to a shard before it activates it.
       case INFRASTRUCTURE ->
           isRead(request)
               || changesCluster(request)
-              || request instanceof SetFeedCursor
-              || request instanceof SetAccountEvents;
+              || ((request instanceof SetFeedCursor || request instanceof SetAccountEvents)
+                  && !isShardActive.getAsBoolean());
     };
   }
 

@@ -57,5 +57,10 @@ public interface ShardHandler {
             .toList());
   }
 
+  /** Returns false only for an added shard that takes no wallets yet. */
+  default boolean isShardActive(int shard) {
+    return true;
+  }
+
   CompletableFuture<NodeStatus> getStatus();
 }

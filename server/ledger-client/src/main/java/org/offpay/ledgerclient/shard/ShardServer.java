@@ -50,7 +50,9 @@ public final class ShardServer {
     int shard = payload.getUnsignedShort(payload.readerIndex());
     byte[] encodedRequest =
         ByteBufUtil.getBytes(payload.skipBytes(ShardMessages.REQUEST_HEADER_BYTES));
-    ShardRequest<?> request = RequestPermissions.decodePermitted(caller, encodedRequest);
+    ShardRequest<?> request =
+        RequestPermissions.decodePermitted(
+            caller, encodedRequest, () -> handler.isShardActive(shard));
     return Futures.captureError(() -> handler.executeRequest(shard, request, encodedRequest))
         .exceptionally(ShardServer::convertRefusal)
         .thenApply(ShardServer::encodeReply);

@@ -39,9 +39,9 @@ import org.offpay.systemtests.support.TestCluster;
 /** Two business days of a merchant, from their close to her payouts and statements. */
 class BusinessDayTest {
   /** Its date is always before that of {@link #EAST}, so two days can end within seconds. */
-  private static final ZoneId WEST = ZoneId.of("Pacific/Pago_Pago");
+  static final ZoneId WEST = ZoneId.of("Pacific/Pago_Pago");
 
-  private static final ZoneId EAST = ZoneId.of("Pacific/Kiritimati");
+  static final ZoneId EAST = ZoneId.of("Pacific/Kiritimati");
 
   @RegisterExtension static final SharedCluster cluster = new SharedCluster();
 
@@ -69,10 +69,10 @@ class BusinessDayTest {
     cluster.callBank(
         BankCalls.transferFunds(
             TransferRequest.of(merchant.id(), fees.id(), 30, "fee").withNarrative("Gebühr <2%>")));
-    ZonedDateTime firstCutOff = waitUntilNextCutOff(WEST);
+    ZonedDateTime firstCutOff = waitUntilNextCutOff(cluster.test, WEST);
     cluster.settlePayment(payer, 3, merchant, 40);
     cluster.refundPayment(merchant, SharedCluster.createRefund(first, 300));
-    ZonedDateTime secondCutOff = waitUntilNextCutOff(EAST);
+    ZonedDateTime secondCutOff = waitUntilNextCutOff(cluster.test, EAST);
     cluster.runOffpay("bank freeze", frozen.name()).requireSuccess();
 
     assertThat(cluster.runOffpay("bank day close", firstCutOff.toLocalDate()).requireFailure())
@@ -203,22 +203,22 @@ class BusinessDayTest {
   }
 
   /** Returns a time that follows every event so far, once all shards have passed it. */
-  private static ZonedDateTime waitUntilNextCutOff(ZoneId zone) throws IOException {
+  static ZonedDateTime waitUntilNextCutOff(TestCluster test, ZoneId zone) throws IOException {
     ZonedDateTime next =
-        Instant.ofEpochMilli(readShardTimes().getMax())
+        Instant.ofEpochMilli(readShardTimes(test).getMax())
             .truncatedTo(ChronoUnit.SECONDS)
             .plusSeconds(1)
             .atZone(zone);
     ZonedDateTime cutOff = next.toLocalTime().toSecondOfDay() == 0 ? next.plusSeconds(1) : next;
     TestCluster.waitUntilAsserted(
         () ->
-            assertThat(readShardTimes().getMin())
+            assertThat(readShardTimes(test).getMin())
                 .isGreaterThanOrEqualTo(cutOff.toInstant().toEpochMilli()));
     return cutOff;
   }
 
-  private static LongSummaryStatistics readShardTimes() throws IOException {
-    return cluster.test.getBank().takeSnapshot().shards().stream()
+  private static LongSummaryStatistics readShardTimes(TestCluster test) throws IOException {
+    return test.getBank().takeSnapshot().shards().stream()
         .mapToLong(Snapshot.ShardCut::timeMillis)
         .summaryStatistics();
   }

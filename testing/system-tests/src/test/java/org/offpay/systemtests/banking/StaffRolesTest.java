@@ -1,18 +1,28 @@
 package org.offpay.systemtests.banking;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.offpay.admin.ClusterAdmin;
+import org.offpay.admin.ClusterDirectory;
 import org.offpay.api.history.EventType;
 import org.offpay.client.BankCalls;
 import org.offpay.cluster.tls.Role;
+import org.offpay.ledger.api.ShardRequest;
+import org.offpay.ledger.api.command.SetAccountEvents;
+import org.offpay.ledger.api.command.SetFeedCursor;
+import org.offpay.ledger.api.query.CheckAccountEvents;
+import org.offpay.ledger.api.query.ListFeedConsumers;
+import org.offpay.ledgerclient.LedgerClient;
 import org.offpay.localcluster.LocalClusterOptions;
 import org.offpay.systemtests.support.CommandResult;
 import org.offpay.systemtests.support.TestCluster;
@@ -70,6 +80,33 @@ class StaffRolesTest {
             tuple(EventType.STATUS_CHANGE, "ada.fraud", "case 9"));
     assertThat(runAs(Role.SUPPORT, "bank", "history", "customer").requireSuccess())
         .containsPattern("status_change +frozen +ada.fraud +case 9");
+  }
+
+  @Test
+  void changeFeed_infrastructureRole_isAllowedOnlyOnAddedShard() throws IOException {
+    Path home = homes.resolve(Role.INFRASTRUCTURE.toString());
+    test.createClientDirectory("ada", Role.INFRASTRUCTURE, home);
+    FileUtils.copyDirectory(
+        test.getCluster().getDirectory().getOfflineDirectory().toFile(),
+        home.resolve("offline").toFile());
+    LedgerClient operator = test.getCluster().getAdmin().getLedger();
+    operator.callShard(0, new SetFeedCursor("core", 0)).join();
+    operator.callShard(0, new SetAccountEvents(false)).join();
+
+    runAs(Role.INFRASTRUCTURE, "topology", "add-shards", "--total=2").requireSuccess();
+
+    test.getCluster().getAdmin().fetchTopology();
+    assertThat(operator.callShard(1, new CheckAccountEvents()).join()).isFalse();
+    assertThat(operator.callShard(1, new ListFeedConsumers()).join().cursors()).hasSize(1);
+    try (ClusterAdmin admin = ClusterAdmin.connect(ClusterDirectory.of(home))) {
+      for (int shard : List.of(0, 1)) {
+        for (ShardRequest<?> request :
+            List.of(new SetFeedCursor("other", 0), new SetAccountEvents(false))) {
+          assertThatThrownBy(admin.getLedger().callShard(shard, request)::join)
+              .hasMessageContaining("may not send");
+        }
+      }
+    }
   }
 
   private CommandResult runAs(Role role, String... words) {
