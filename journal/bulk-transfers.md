@@ -33,4 +33,5 @@ At this size the fixed costs are a large part of the 9 to 11 s, so these figures
 - The follower's log is still read one chunk of 1 MiB at a time for each shard.
 - SOFAJRaft's request to install a snapshot still times out after 5 minutes. The download continues, unless the leader has a newer snapshot by then.
   A much longer timeout would also delay the retry after a follower has lost the request.
+- A move takes any change of its replica's status for progress, so a download that fails and restarts for ever may never time it out.
 - A download that starts while another has filled the queue takes that delay for the path's, and adds its own 50 ms.

@@ -68,7 +68,7 @@ for 143 lost payments. With it, the merge passed and exempted those 143.
 
 ## Set-up and checks
 
-CPU for each item in the first run, and what that predicts for `national-phones.json` on 216 server cores and 12 generators of 8. **The full size has not been run.**
+CPU for each item in the first run, and what that predicts for `national-phones.json` on 216 server cores and 12 generators of 8. [The full size](national-full-size.md#the-benchmark-itself) then took much longer.
 
 | Step | Seconds here | Generator, us | Servers, us | Items at full size | Predicted s | Bound by |
 |---|--:|--:|--:|--:|--:|---|

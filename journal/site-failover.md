@@ -22,6 +22,9 @@ The first version still left phones waiting 3 to 10 s when the lost site had als
 two mistakes: a phone moved on to the next gateway of the list although that had ignored its probe, and each such answer doubled the timeout as if it were a loss.
 A phone now prefers gateways that have answered, and doubles only after a loss.
 
+On one machine, at an eighth of the storm, that correction and other changes took the p99 while a site was silent from 1.6 to 1.2 s, and at the loss from 6.7 to 5.2 s
+([one run each](national-benchmark.md)). The probe has not been timed by itself. At [full size](national-full-size.md), an overloaded leader hid its effect.
+
 ## What remains
 
 - Phones do not learn zones from the bank, and answers do not say which gateways are down.
