@@ -136,7 +136,10 @@ record WriteSender(
     return resumeOrDefer(unanswered.get(), new UnavailableShards());
   }
 
-  /** Also resumes the deferred refunds. The result is {@code REFUSED} if any write is. */
+  /**
+   * Also resumes the deferred refunds. The result is {@code REFUSED} if any write is, or else
+   * {@code POSTPONED} if any is.
+   */
   SyncResult.ResumedWrite resumeAllWrites(UnavailableShards unavailable) throws IOException {
     SyncResult.ResumedWrite result = SyncResult.ResumedWrite.NONE;
     for (BankWrite write : readUnansweredWrites()) {
@@ -149,7 +152,10 @@ record WriteSender(
         }
         next = SyncResult.ResumedWrite.POSTPONED;
       }
-      if (result != SyncResult.ResumedWrite.REFUSED && next != SyncResult.ResumedWrite.NONE) {
+      boolean isKept =
+          result == SyncResult.ResumedWrite.REFUSED || result == SyncResult.ResumedWrite.POSTPONED;
+      if (next == SyncResult.ResumedWrite.REFUSED
+          || (!isKept && next != SyncResult.ResumedWrite.NONE)) {
         result = next;
       }
     }

@@ -37,6 +37,20 @@ class PostponedLoadTest {
   }
 
   @Test
+  void synchronize_deferredRefundCompletes_stillReportsTheLoad() throws IOException {
+    seller.wallet.setPayerLimit(0);
+    payer.payAmount(seller, 100);
+    bank.ledger.areRefundsUnavailable = true;
+    assertThatThrownBy(seller.online::synchronize).hasMessageContaining("shard is down");
+    bank.ledger.areRefundsUnavailable = false;
+
+    assertThat(seller.online.synchronize().resumedWrite()).isEqualTo(ResumedWrite.POSTPONED);
+
+    assertThat(seller.getLatestPayment().refundedAmount()).isEqualTo(100);
+    assertLoadCompletes(-50);
+  }
+
+  @Test
   void refundPayment_repeatedAfterLostAnswer_refundsOnce() throws IOException {
     payer.payAmount(seller, 100);
     seller.online.uploadPayments();
