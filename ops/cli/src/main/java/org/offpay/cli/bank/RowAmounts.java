@@ -83,11 +83,18 @@ final class RowAmounts {
     return 3 * amount == total && amounts.longStream().allMatch(other -> other <= amount);
   }
 
+  /** A group may be a coincidence, so this also looks for pairs as if there were no group. */
+  private void addPairedRows(BitSet indexes, BitSet groupedIndexes, int fromIndex, int toIndex) {
+    addPairsOutsideGroups(indexes, groupedIndexes, fromIndex, toIndex);
+    addPairsOutsideGroups(indexes, new BitSet(), fromIndex, toIndex);
+  }
+
   /**
    * Adds every second row of each run outside {@code groupedIndexes} that consists of groups of one
    * row and its subtotal. In a file without other groups, their amounts must differ.
    */
-  private void addPairedRows(BitSet indexes, BitSet groupedIndexes, int fromIndex, int toIndex) {
+  private void addPairsOutsideGroups(
+      BitSet indexes, BitSet groupedIndexes, int fromIndex, int toIndex) {
     int start = groupedIndexes.nextClearBit(fromIndex);
     while (start < toIndex) {
       int nextGroup = groupedIndexes.nextSetBit(start);
