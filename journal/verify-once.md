@@ -31,9 +31,51 @@ verified most of it while waiting. A shorter period should return that. The late
 The fears did not come true. No run had an election without a fault. The nodes' longest collection pause was 30 ms against 27, with half as many more of them. The worst
 second after the kill had a p99 of 623 ms against 559. Dropping `PerMethodTrapLimit=0` from the nodes doubled their compiler's time, from 1.0 to 1.9 us, together with the new code.
 
+### Three-run comparison
+
+0.7.0 (d6926b7) alternated with ffa1e761, a development build of 0.8.0. **That commit includes other changes,** among them the expiry margin, cheaper top-ups and the new
+load generator, and each commit ran its own generator. So the ratios compare the two builds, and do not isolate this design. A dedicated 32-core AMD EPYC machine with AVX2 and
+JDK 17 ran the servers and the generator. Each run was the peak and then the late storm, each on a new cluster, with no warm-up run:
+
+    bin/offpay bench --gateways 3 --workload workloads/national-peak.json --report peak.json
+    bin/offpay bench --gateways 3 --workload workloads/national-late.json --report late.json
+
+All twelve results are listed, and each passed every check without an exemption. CPU is in us for each of the 3.75 million uploads, and latency is the uploads', in ms.
+
+| `national-peak` | Gateways | Nodes | Total | p50 | p99 | Max |
+|---|--:|--:|--:|--:|--:|--:|
+| 0.7.0, run 1 | 72.4 | 24.9 | 97.3 | 124 | 467 | 3,301 |
+| ffa1e761, run 1 | 39.4 | 55.7 | 95.1 | 141 | 542 | 3,521 |
+| 0.7.0, run 2 | 67.5 | 19.8 | 87.3 | 113 | 441 | 3,326 |
+| ffa1e761, run 2 | 35.2 | 50.7 | 85.9 | 124 | 494 | 3,594 |
+| 0.7.0, run 3 | 62.3 | 17.7 | 80.0 | 110 | 429 | 3,275 |
+| ffa1e761, run 3 | 34.9 | 49.8 | 84.7 | 124 | 484 | 3,768 |
+| 0.7.0, median | 67.5 | 19.8 | 87.3 | 113 | 441 | 3,301 |
+| ffa1e761, median | 35.2 | 50.7 | 85.9 | 124 | 494 | 3,594 |
+| **Ratio of the medians** | 0.52 | 2.57 | **0.98** | 1.10 | 1.12 | 1.09 |
+
+| `national-late` | Gateways | Nodes | Total | p50 | p99 | Max |
+|---|--:|--:|--:|--:|--:|--:|
+| 0.7.0, run 1 | 57.3 | 35.8 | 93.2 | 132 | 517 | 3,609 |
+| ffa1e761, run 1 | 30.3 | 10.3 | 40.6 | 91 | 357 | 6,009 |
+| 0.7.0, run 2 | 62.2 | 39.3 | 101.5 | 139 | 543 | 3,770 |
+| ffa1e761, run 2 | 32.4 | 10.7 | 43.1 | 91 | 360 | 2,980 |
+| 0.7.0, run 3 | 59.3 | 38.2 | 97.5 | 136 | 524 | 3,899 |
+| ffa1e761, run 3 | 32.7 | 11.2 | 43.9 | 92 | 370 | 3,107 |
+| 0.7.0, median | 59.3 | 38.2 | 97.5 | 136 | 524 | 3,770 |
+| ffa1e761, median | 32.4 | 10.7 | 43.1 | 91 | 360 | 3,107 |
+| **Ratio of the medians** | 0.55 | 0.28 | **0.44** | 0.67 | 0.69 | 0.82 |
+
+- **The peak's CPU has not measurably changed, and its latency is worse.** The CPU median lies within 0.7.0's range, and the pairs' ratios are 0.98, 0.98 and 1.06. The p50, p99 and
+  maximum are higher in every pair.
+- **The late storm takes 44% of the CPU,** and its p50 and p99 are a third lower, all far outside 0.7.0's range. Its maximum shows no clear gain: the slowest upload of all, 6.0 s,
+  was on the new build, and was not traced.
+- ffa1e761 made at most 1.004 verifications and 1.006 signatures for each new payment, in both workloads.
+- The host withheld 91 and 88 CPU seconds from the first pair, set-up included, and 3 to 10 from each other run. That pair has the highest figures for CPU, p50 and p99 at the peak.
+
 ### Hard cases
 
-The same kind of machine and again one run each, with 059b43df, which also has cheaper top-ups and the new load generator. Every run passed every check.
+The same kind of machine, one run each, with 059b43df, which also has cheaper top-ups and the new load generator. Every run passed every check.
 The host withheld CPU in the rows marked *, about 5 to 12% of the machine over the whole run, so their CPU is high.
 
 | Workload | Design | Gateways + nodes | p50 / p99, ms | Worst second's p99, ms |
@@ -56,7 +98,7 @@ upgrade, and a full audit. Its slowest upload took 1.0 s on a busy machine.
 
 ### Where the time goes
 
-Thread CPU in us for each upload. The limit is 24 us at the peak, and about 8 late, both calculated. Opening the packets without tickets is 3.5 of each.
+Thread CPU in us for each upload, in the single runs of the prototype. The limit is 24 us at the peak, and about 8 late, both calculated. Opening the packets without tickets is 3.5 of each.
 
 | Threads | Peak, gateways | Peak, leader | Late, gateways | Late, leader |
 |---|--:|--:|--:|--:|
