@@ -146,7 +146,8 @@ public final class DatagramExchange {
               Arrays.stream(route.packetIndexes()).mapToObj(whole.packets()::get).collect(toList()),
               isFirst ? whole.tokenCount() : 0,
               null,
-              isFirst ? whole.section() : null);
+              isFirst ? whole.section() : null,
+              whole.extensions());
       int datagramLength =
           Math.min(
               DatagramToken.MAX_DATAGRAM_LENGTH,

@@ -19,10 +19,12 @@ import org.offpay.client.DatagramRouter.Route;
 import org.offpay.client.SyncHandler.Need;
 import org.offpay.protocol.crypto.AesGcm;
 import org.offpay.protocol.sync.DatagramToken;
+import org.offpay.protocol.sync.SyncExtensions;
 import org.offpay.protocol.sync.SyncHoldings;
 import org.offpay.protocol.sync.SyncRefusal;
 import org.offpay.protocol.sync.SyncRequest;
 import org.offpay.protocol.sync.SyncResponse;
+import org.offpay.protocol.sync.SyncSection;
 import org.offpay.protocol.upload.UploadResult;
 import org.offpay.protocol.upload.UploadResult.Undecided;
 
@@ -52,6 +54,7 @@ final class SyncCall {
 
   private Duration retryAfter = Duration.ZERO;
   private int unavailableCount;
+  private boolean usesVersion2 = true;
 
   /** Set if the HTTPS request beside the datagrams has failed, and counts as the first batch. */
   private @Nullable FutureTask<SyncResponse> failedFallback;
@@ -65,6 +68,13 @@ final class SyncCall {
     this.packets = packets;
     this.handler = handler;
     results = new UploadResult[packets.size()];
+  }
+
+  /** Makes the further requests those of version 1, and returns false if they already were. */
+  boolean downgradeVersion() {
+    boolean isChanged = usesVersion2;
+    usesVersion2 = false;
+    return isChanged;
   }
 
   boolean isComplete() {
@@ -99,7 +109,8 @@ final class SyncCall {
               unanswered,
               tokens.countMissing(),
               null,
-              handler.getNeed() == Need.SECTION ? handler.signSection(token.get(), null) : null);
+              handler.getNeed() == Need.SECTION ? handler.signSection(token.get(), null) : null,
+              usesVersion2 ? SyncExtensions.EMPTY : null);
       return runExchange(
           sockets,
           new DatagramExchange(
@@ -237,15 +248,17 @@ final class SyncCall {
     int[] indexes =
         Arrays.copyOf(unansweredIndexes, Math.min(unansweredIndexes.length, maxItemCount));
     SyncHoldings holdings = handler.createHoldings(maxItemCount);
+    SyncSection section =
+        indexes.length == unansweredIndexes.length ? handler.signSection(null, holdings) : null;
+    SyncExtensions extensions = section == null ? SyncExtensions.EMPTY : handler.createExtensions();
     return new HttpsRequest(
         indexes,
         new SyncRequest(
             Arrays.stream(indexes).mapToObj(packets::get).collect(toList()),
             tokens.countMissing(),
             holdings,
-            indexes.length == unansweredIndexes.length
-                ? handler.signSection(null, holdings)
-                : null));
+            section,
+            usesVersion2 ? extensions : null));
   }
 
   private int[] listUnansweredIndexes() {

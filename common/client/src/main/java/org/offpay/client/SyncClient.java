@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.offpay.api.ApiException;
+import org.offpay.api.ErrorCode;
 import org.offpay.protocol.upload.UploadResult;
 
 /**
@@ -15,10 +16,14 @@ public final class SyncClient {
   /** A network that dropped datagrams probably still does, until the phone has moved. */
   private static final long DATAGRAM_PAUSE_NANOS = TimeUnit.MINUTES.toNanos(5);
 
+  /** A gateway that lacks version 2 is probably being upgraded. */
+  private static final long VERSION_PAUSE_NANOS = TimeUnit.MINUTES.toNanos(30);
+
   private final ApiClient gateways;
   private final TokenStore tokens;
   private final BatchSizer batches = new BatchSizer();
   private volatile long datagramsResumeAtNanos = System.nanoTime();
+  private volatile long version2ResumesAtNanos = System.nanoTime();
 
   /**
    * What a call achieved.
@@ -41,6 +46,23 @@ public final class SyncClient {
    */
   public Result synchronize(List<byte[]> packets, SyncHandler handler) throws IOException {
     SyncCall call = new SyncCall(gateways, tokens, packets, handler);
+    if (System.nanoTime() - version2ResumesAtNanos < 0) {
+      call.downgradeVersion();
+    }
+    try {
+      return runCall(call);
+    } catch (ApiException e) {
+      // A gateway of release 0.7.0 drops a datagram of version 2, and refuses it over HTTPS.
+      if (!e.hasCode(ErrorCode.INVALID_REQUEST) || !call.downgradeVersion()) {
+        throw e;
+      }
+      Result result = runCall(call);
+      version2ResumesAtNanos = System.nanoTime() + VERSION_PAUSE_NANOS;
+      return result;
+    }
+  }
+
+  private Result runCall(SyncCall call) throws IOException {
     while (System.nanoTime() - datagramsResumeAtNanos >= 0 && call.prefersDatagrams()) {
       SyncCall.DatagramOutcome outcome = call.exchangeDatagrams();
       if (outcome == SyncCall.DatagramOutcome.BLOCKED) {

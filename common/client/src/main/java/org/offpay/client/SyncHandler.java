@@ -3,6 +3,7 @@ package org.offpay.client;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import org.offpay.protocol.sync.DatagramToken;
+import org.offpay.protocol.sync.SyncExtensions;
 import org.offpay.protocol.sync.SyncHoldings;
 import org.offpay.protocol.sync.SyncResponse;
 import org.offpay.protocol.sync.SyncSection;
@@ -38,6 +39,11 @@ public interface SyncHandler {
   default @Nullable SyncSection signSection(
       @Nullable DatagramToken token, @Nullable SyncHoldings holdings) {
     return null;
+  }
+
+  /** Returns the extensions of the request over HTTPS that has the section. */
+  default SyncExtensions createExtensions() {
+    return SyncExtensions.EMPTY;
   }
 
   /** Returns how many allowances the phone expects in a status. */

@@ -123,6 +123,32 @@ class SyncClientTest {
     assertThat(connectionCount).hasValue(1);
   }
 
+  @Test
+  void synchronize_gatewayRefusesVersion2_repeatsAndContinuesInVersion1() throws Exception {
+    https.enqueue(
+        new MockResponse.Builder()
+            .code(400)
+            .body(
+                new Buffer().write(ApiJson.write(Problem.of(ErrorCode.INVALID_REQUEST, "version"))))
+            .build());
+    try (ApiClient gateways = createClient()) {
+      SyncClient client = new SyncClient(gateways, tokens);
+      for (int callIndex = 0; callIndex < 2; callIndex++) {
+        https.enqueue(
+            new MockResponse.Builder()
+                .body(new Buffer().write(encodeResponse(0, Undecided.PENDING)))
+                .build());
+        assertThat(
+                client.synchronize(List.of(new byte[300]), (response, isDatagram) -> {}).results())
+            .containsExactly(Undecided.PENDING);
+      }
+    }
+
+    for (int expectedVersion : new int[] {2, 1, 1}) {
+      assertThat((int) https.takeRequest().getBody().getByte(0)).isEqualTo(expectedVersion);
+    }
+  }
+
   private ApiClient createClient() {
     return new ApiClient(
         List.of(URI.create("http://127.0.0.1:" + https.getPort())), ClientTls.trustPlatform());

@@ -51,9 +51,9 @@ class WireFormatTest {
         .allSatisfy(
             format -> {
               byte[] encoded = format.encodeExample();
-              encoded[0] = 2;
+              encoded[0] = 3;
               assertThatThrownBy(() -> format.reencodeBytes(encoded))
-                  .hasMessageContaining("unsupported version 2");
+                  .hasMessageContaining("unsupported version 3");
             });
   }
 

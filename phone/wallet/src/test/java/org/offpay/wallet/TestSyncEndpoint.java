@@ -79,16 +79,17 @@ final class TestSyncEndpoint {
                 status == null ? null : bank.signDenyList().getIssuedAtMillis())
             : readUpdates(request.holdings(), claims, status);
     return new SyncResponse(
-        bank.getInfo().version(),
-        0,
-        results,
-        Stream.generate(() -> keys.issueToken(random)).limit(request.tokenCount()).toList(),
-        updates.problem() == null ? null : new SyncRefusal(SyncRefusal.Reason.UNAVAILABLE, 0),
-        status,
-        claims == null || claims.balanceRead() == SyncSection.BalanceRead.NONE
-            ? null
-            : readBalance(claims.wallet()),
-        updates.encode());
+            bank.getInfo().version(),
+            0,
+            results,
+            Stream.generate(() -> keys.issueToken(random)).limit(request.tokenCount()).toList(),
+            updates.problem() == null ? null : new SyncRefusal(SyncRefusal.Reason.UNAVAILABLE, 0),
+            status,
+            claims == null || claims.balanceRead() == SyncSection.BalanceRead.NONE
+                ? null
+                : readBalance(claims.wallet()),
+            updates.encode())
+        .withVersionOf(request);
   }
 
   private SyncStatus readStatus(SyncSection.Claims claims) {

@@ -15,12 +15,14 @@ import org.offpay.protocol.upload.UploadCodec;
  *
  * @param tokenCount how many new datagram tokens the phone asks for
  * @param holdings null in a datagram, or if the phone needs no updates
+ * @param extensions null in version 1
  */
 public record SyncRequest(
     List<byte[]> packets,
     int tokenCount,
     @Nullable SyncHoldings holdings,
-    @Nullable SyncSection section) {
+    @Nullable SyncSection section,
+    @Nullable SyncExtensions extensions) {
   public static final int MAX_TOKEN_COUNT = 16;
 
   /** Enough for all but the packets and a long statement cursor. */
@@ -29,6 +31,19 @@ public record SyncRequest(
   public SyncRequest {
     Protocol.requireRange("packet count", packets.size(), 0, UploadCodec.MAX_PACKET_COUNT);
     Protocol.requireRange("token_count", tokenCount, 0, MAX_TOKEN_COUNT);
+  }
+
+  /** Creates a request of version 1. */
+  public SyncRequest(
+      List<byte[]> packets,
+      int tokenCount,
+      @Nullable SyncHoldings holdings,
+      @Nullable SyncSection section) {
+    this(packets, tokenCount, holdings, section, null);
+  }
+
+  public boolean hasExtension(SyncExtensions.Tag tag) {
+    return extensions != null && extensions.contains(tag);
   }
 
   public static SyncRequest decode(byte[] encoded) {
@@ -42,26 +57,30 @@ public record SyncRequest(
   /** Returns an encoding of at least {@code minLength} bytes. */
   public byte[] encodePadded(int minLength) {
     ByteWriter writer =
-        Protocol.startMessage(EXPECTED_OVERHEAD + packets.size() * PacketHeader.PACKET_LENGTH)
+        SyncExtensions.startMessage(
+                extensions, EXPECTED_OVERHEAD + packets.size() * PacketHeader.PACKET_LENGTH)
             .writeUint16(packets.size());
     packets.forEach(writer::writeSizedBytes);
     writer
         .writeUint8(tokenCount)
         .writeOptional(holdings, SyncHoldings::encode)
         .writeOptional(section, SyncSection::encode);
+    if (extensions != null) {
+      extensions.writeTo(writer);
+    }
     int paddingLength = Math.max(0, minLength - writer.getLength() - Short.BYTES);
     return writer.writeSizedBytes(new byte[paddingLength]).toBytes();
   }
 
   private static SyncRequest readFrom(ByteReader reader) {
+    boolean hasExtensions = SyncExtensions.readVersion(reader);
     SyncRequest request =
         new SyncRequest(
-            reader
-                .requireVersion(Protocol.VERSION)
-                .readList(UploadCodec.MAX_PACKET_COUNT, ByteReader::readSizedBytes),
+            reader.readList(UploadCodec.MAX_PACKET_COUNT, ByteReader::readSizedBytes),
             reader.readUint8(),
             reader.readOptional(SyncHoldings::readFrom),
-            reader.readOptional(SyncSection::readFrom));
+            reader.readOptional(SyncSection::readFrom),
+            hasExtensions ? SyncExtensions.readFrom(reader) : null);
     byte[] padding = reader.readSizedBytes();
     if (!Arrays.equals(padding, new byte[padding.length])) {
       throw new MalformedMessageException("sync request has padding that is not zero");

@@ -188,14 +188,15 @@ public final class SyncService {
                     section.problem())
                 .encode();
     return new SyncResponse(
-        info.map(BankInfo::version).orElse(0L),
-        (int) Math.max(answer.retryAfterSeconds(), isOverloaded ? 1 : 0),
-        answer.results(),
-        issueTokens(request.tokenCount(), token),
-        refusal,
-        section.status(),
-        section.balance(),
-        updates);
+            info.map(BankInfo::version).orElse(0L),
+            (int) Math.max(answer.retryAfterSeconds(), isOverloaded ? 1 : 0),
+            answer.results(),
+            issueTokens(request.tokenCount(), token),
+            refusal,
+            section.status(),
+            section.balance(),
+            updates)
+        .withVersionOf(request);
   }
 
   boolean lacksBankInfo(SyncRequest request) {

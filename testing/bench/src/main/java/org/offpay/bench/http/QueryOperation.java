@@ -7,6 +7,7 @@ import org.offpay.bench.BenchmarkException;
 import org.offpay.client.DatagramExchange;
 import org.offpay.client.SyncHandler;
 import org.offpay.protocol.sync.DatagramToken;
+import org.offpay.protocol.sync.SyncExtensions;
 import org.offpay.protocol.sync.SyncHoldings;
 import org.offpay.protocol.sync.SyncRequest;
 import org.offpay.protocol.sync.SyncResponse;
@@ -46,7 +47,11 @@ final class QueryOperation implements SyncOperation {
           need == SyncHandler.Need.SECTION
               && packets.size() <= DatagramExchange.PACKETS_PER_DATAGRAM;
       return new SyncRequest(
-          packets, tokenCount, null, awaitsDatagramSection ? query.signSection(token, null) : null);
+          packets,
+          tokenCount,
+          null,
+          awaitsDatagramSection ? query.signSection(token, null) : null,
+          SyncExtensions.EMPTY);
     }
     awaitsHttpsSection = need != SyncHandler.Need.NONE;
     SyncHoldings holdings = query.createHoldings();
@@ -54,7 +59,8 @@ final class QueryOperation implements SyncOperation {
         packets,
         tokenCount,
         holdings,
-        awaitsHttpsSection ? query.signSection(null, holdings) : null);
+        awaitsHttpsSection ? query.signSection(null, holdings) : null,
+        SyncExtensions.EMPTY);
   }
 
   @Override

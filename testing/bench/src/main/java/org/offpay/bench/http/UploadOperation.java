@@ -19,6 +19,7 @@ import org.offpay.bench.plan.UploadSchedule;
 import org.offpay.client.DatagramExchange;
 import org.offpay.client.SyncHandler;
 import org.offpay.protocol.sync.DatagramToken;
+import org.offpay.protocol.sync.SyncExtensions;
 import org.offpay.protocol.sync.SyncRequest;
 import org.offpay.protocol.sync.SyncResponse;
 import org.offpay.protocol.upload.UploadResult;
@@ -91,7 +92,7 @@ public final class UploadOperation implements SyncOperation {
 
   @Override
   public SyncRequest createRequest(@Nullable DatagramToken token, int tokenCount) {
-    return new SyncRequest(listPackets(), tokenCount, null, null);
+    return new SyncRequest(listPackets(), tokenCount, null, null, SyncExtensions.EMPTY);
   }
 
   /** Returns the packets that have no verdict. */
