@@ -13,6 +13,23 @@ function createScriptUrl(path) {
   return SCRIPT_POLICY?.createScriptURL(path) ?? path;
 }
 
+/**
+ * Calls `attempt` until it returns true, with a growing delay.
+ * @param {() => Promise<boolean>} attempt
+ */
+async function retryUntilTrue(attempt) {
+  let delayMillis = MIN_RETRY_MILLIS;
+  while (!(await attempt().catch(console.warn))) {
+    await waitMillis(delayMillis);
+    delayMillis = Math.min(2 * delayMillis, MAX_RETRY_MILLIS);
+  }
+}
+
+/** @param {number} delayMillis */
+function waitMillis(delayMillis) {
+  return new Promise((resolve) => setTimeout(resolve, delayMillis));
+}
+
 /** What keeps the app and its data on the phone: the service worker and persistent storage. */
 export class Installation {
   isAvailableOffline = navigator.serviceWorker.controller !== null;
@@ -61,18 +78,14 @@ export class Installation {
   /** A browser repeats neither a failed download nor its update check while a page stays open. */
   async #keepReleaseCurrent() {
     const url = createScriptUrl(WORKER_PATH);
-    let retryMillis = MIN_RETRY_MILLIS;
     for (;;) {
-      try {
+      await retryUntilTrue(async () => {
         this.#registration = await navigator.serviceWorker.register(url);
-        if (this.#registration.active) await this.#registration.update();
+        if (this.#registration.active) await this.#registration.update().catch(console.warn);
         this.#registration.installing?.addEventListener("statechange", this.#onChange);
-      } catch (error) {
-        console.warn(error);
-      }
-      const delayMillis = this.#registration?.active ? UPDATE_INTERVAL_MILLIS : retryMillis;
-      await new Promise((resolve) => setTimeout(resolve, delayMillis));
-      retryMillis = Math.min(2 * retryMillis, MAX_RETRY_MILLIS);
+        return this.#registration.active !== null;
+      });
+      await waitMillis(UPDATE_INTERVAL_MILLIS);
     }
   }
 
@@ -84,11 +97,13 @@ export class Installation {
       this.#onChange();
     });
     const { scope } = await navigator.serviceWorker.ready;
-    // Not earlier, or this worker's wider scope would make it the one that controls the page.
-    await navigator.serviceWorker
-      .register(createScriptUrl(REDIRECT_WORKER_PATH), { scope: scope.slice(0, -1) })
-      .catch(console.warn);
     this.isAvailableOffline = true;
     this.#onChange();
+    // Not earlier, or this worker's wider scope would make it the one that controls the page.
+    const url = createScriptUrl(REDIRECT_WORKER_PATH);
+    await retryUntilTrue(async () => {
+      const options = { scope: scope.slice(0, -1) };
+      return (await navigator.serviceWorker.register(url, options)).active !== null;
+    });
   }
 }

@@ -106,6 +106,12 @@ public final class TestBrowser
     return context;
   }
 
+  /** Removes the errors with {@code text}, and fails if pages have logged none. */
+  public void consumeErrors(String text) {
+    assertThat(pageErrors).anyMatch(error -> error.contains(text));
+    pageErrors.removeIf(error -> error.contains(text));
+  }
+
   private void recordError(ConsoleMessage message) {
     // Chromium logs every failed request, including those that the page handles.
     if (message.type().equals("error") && !message.text().startsWith("Failed to load resource")) {

@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.offpay.api.wallet.WebWalletLinks;
@@ -39,7 +40,7 @@ final class ReleaseProxy implements Closeable {
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final AtomicInteger interruptionCount = new AtomicInteger();
   private volatile Map<String, byte[]> contentsByPath = Map.of();
-  private volatile String interruptedPath = "";
+  private volatile Predicate<HttpExchange> isInterrupted = exchange -> false;
 
   ReleaseProxy(URI gateway) throws IOException {
     this.gateway = gateway;
@@ -57,11 +58,19 @@ final class ReleaseProxy implements Closeable {
   }
 
   void interruptFile(String name) {
-    interruptedPath = WebWalletLinks.PATH + name;
+    isInterrupted =
+        exchange -> exchange.getRequestURI().getPath().equals(WebWalletLinks.PATH + name);
+  }
+
+  /** Interrupts the browser's own request for a worker's script, but not its download as a file. */
+  void interruptRegistration(String name) {
+    interruptFile(name);
+    isInterrupted =
+        isInterrupted.and(exchange -> exchange.getRequestHeaders().containsKey("Service-Worker"));
   }
 
   void serveCurrentRelease() {
-    interruptedPath = "";
+    isInterrupted = exchange -> false;
     contentsByPath = Map.of();
   }
 
@@ -112,7 +121,7 @@ final class ReleaseProxy implements Closeable {
   private void forwardRequest(HttpExchange exchange) throws IOException {
     try (exchange) {
       String path = exchange.getRequestURI().getPath();
-      if (path.equals(interruptedPath)) {
+      if (isInterrupted.test(exchange)) {
         interruptionCount.incrementAndGet();
         return;
       }

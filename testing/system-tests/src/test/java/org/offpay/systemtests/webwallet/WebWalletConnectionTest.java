@@ -165,6 +165,21 @@ class WebWalletConnectionTest {
   }
 
   @Test
+  void redirectWorker_firstDownloadFails_isInstalledLater() throws IOException {
+    try (ReleaseProxy proxy = new ReleaseProxy(phones.startTunnel())) {
+      proxy.interruptRegistration("redirect-worker.js");
+      WalletTab tab = WalletTab.openLink(browser, proxy.getOrigin().resolve(WebWalletLinks.PATH));
+      tab.page().waitForCondition(() -> proxy.getInterruptionCount() > 0);
+      tab.page().waitForTimeout(500);
+
+      proxy.serveCurrentRelease();
+
+      tab.waitUntilInstalled();
+      browser.consumeErrors("fetching the script");
+    }
+  }
+
+  @Test
   void update_fromRelease040AndToTheNext_keepsTheWallet() throws Exception {
     try (ReleaseProxy proxy = new ReleaseProxy(phones.startTunnel())) {
       proxy.serveRelease040();
