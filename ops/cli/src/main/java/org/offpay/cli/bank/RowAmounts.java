@@ -46,17 +46,14 @@ final class RowAmounts {
   /** Returns the lines whose amount is the sum of all others, or of rows directly beside them. */
   List<Long> findLinesWithTotals() {
     int count = amounts.size();
-    long[] sumsBefore = new long[count + 1];
-    for (int index = 0; index < count; index++) {
-      sumsBefore[index + 1] = sumsBefore[index] + amounts.getLong(index);
-    }
+    long[] sumsBefore = computeSumsBefore();
     BitSet indexes = new BitSet();
     BitSet groupedIndexes = new BitSet();
     for (int index = 0; index < count; index++) {
       long amount = amounts.getLong(index);
       // Many files credit everyone the same, so an equal neighbour alone is no evidence.
       int minRowCount = labelledIndexes.get(index) ? 1 : 2;
-      int start = Arrays.binarySearch(sumsBefore, sumsBefore[index] - amount);
+      int start = findGroupStart(sumsBefore, index);
       int end = Arrays.binarySearch(sumsBefore, sumsBefore[index + 1] + amount);
       boolean sumsRowsBefore = start >= 0 && index - start >= minRowCount;
       boolean sumsRowsAfter = !sumsRowsBefore && end - (index + 1) >= minRowCount;
@@ -83,15 +80,49 @@ final class RowAmounts {
     return 3 * amount == total && amounts.longStream().allMatch(other -> other <= amount);
   }
 
-  /** A group may be a coincidence, so this also looks for pairs as if there were no group. */
   private void addPairedRows(BitSet indexes, BitSet groupedIndexes, int fromIndex, int toIndex) {
-    addPairsOutsideGroups(indexes, groupedIndexes, fromIndex, toIndex);
-    addPairsOutsideGroups(indexes, new BitSet(), fromIndex, toIndex);
+    if (!groupedIndexes.isEmpty()) {
+      addPairsOutsideGroups(indexes, groupedIndexes, fromIndex, toIndex);
+    }
+    if (IntStream.range(fromIndex + 1, toIndex)
+        .anyMatch(index -> amounts.getLong(index) != amounts.getLong(fromIndex))) {
+      addSubtotalsOfCompleteGrouping(indexes, fromIndex, toIndex);
+    }
+  }
+
+  /**
+   * Adds the subtotals if the whole range consists of groups, of any size, that end with theirs.
+   * Amounts are positive, so there is at most one such division, whatever sums are coincidences.
+   */
+  private void addSubtotalsOfCompleteGrouping(BitSet indexes, int fromIndex, int toIndex) {
+    long[] sumsBefore = computeSumsBefore();
+    BitSet subtotalIndexes = new BitSet();
+    int end = toIndex;
+    while (end > fromIndex) {
+      subtotalIndexes.set(end - 1);
+      end = findGroupStart(sumsBefore, end - 1);
+    }
+    if (end == fromIndex) {
+      indexes.or(subtotalIndexes);
+    }
+  }
+
+  /** Returns the first of the rows whose subtotal is at {@code index}, or a negative number. */
+  private int findGroupStart(long[] sumsBefore, int index) {
+    return Arrays.binarySearch(sumsBefore, sumsBefore[index] - amounts.getLong(index));
+  }
+
+  private long[] computeSumsBefore() {
+    long[] sumsBefore = new long[amounts.size() + 1];
+    for (int index = 0; index < amounts.size(); index++) {
+      sumsBefore[index + 1] = sumsBefore[index] + amounts.getLong(index);
+    }
+    return sumsBefore;
   }
 
   /**
    * Adds every second row of each run outside {@code groupedIndexes} that consists of groups of one
-   * row and its subtotal. In a file without other groups, their amounts must differ.
+   * row and its subtotal.
    */
   private void addPairsOutsideGroups(
       BitSet indexes, BitSet groupedIndexes, int fromIndex, int toIndex) {
@@ -99,15 +130,11 @@ final class RowAmounts {
     while (start < toIndex) {
       int nextGroup = groupedIndexes.nextSetBit(start);
       int end = nextGroup < 0 ? toIndex : Math.min(nextGroup, toIndex);
-      long firstAmount = amounts.getLong(start);
       int[] secondIndexes =
           IntStream.iterate(start + 1, index -> index < end, index -> index + 2).toArray();
       if (2 * secondIndexes.length == end - start
           && IntStream.of(secondIndexes)
-              .allMatch(index -> amounts.getLong(index) == amounts.getLong(index - 1))
-          && (!groupedIndexes.isEmpty()
-              || IntStream.of(secondIndexes)
-                  .anyMatch(index -> amounts.getLong(index) != firstAmount))) {
+              .allMatch(index -> amounts.getLong(index) == amounts.getLong(index - 1))) {
         IntStream.of(secondIndexes).forEach(indexes::set);
       }
       start = groupedIndexes.nextClearBit(end);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import net.jqwik.api.Assume;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.LongRange;
@@ -25,6 +26,7 @@ class RowAmountsTest {
     "27 10 10 20 7 7, 1 4 6",
     "5 5 7 7, 2 4",
     "5 5 10 10 7 7, 2 3 4 6",
+    "5 5 10 10 7 7 1 2 3, 2 3 4 6 9",
     "7 7 10 20 30 9 9 4 8 12, 2 5 7 10",
     "5 5 7 7 12, 2 4 5",
     "12 5 5 7 7, 1 3 5",
@@ -46,10 +48,10 @@ class RowAmountsTest {
     assertThat(findLines(parseNumbers(amounts))).isEqualTo(parseNumbers(expectedLines));
   }
 
-  @Property(seed = "1", tries = 300)
+  @Property(seed = "1", tries = 3000)
   void findLinesWithTotals_groupedReport_findsEveryTotal(
       @ForAll @Size(min = 1, max = 6)
-          List<@Size(min = 2, max = 6) List<@LongRange(min = 1, max = 9) Long>> groups,
+          List<@Size(min = 1, max = 6) List<@LongRange(min = 1, max = 9) Long>> groups,
       @ForAll boolean hasGrandTotal) {
     List<Long> amounts = new ArrayList<>();
     List<Long> expectedLines = new ArrayList<>();
@@ -58,6 +60,8 @@ class RowAmountsTest {
       amounts.add(group.stream().mapToLong(Long::longValue).sum());
       expectedLines.add((long) amounts.size());
     }
+    // Equal rows that each have a subtotal cannot be told from a file that credits all the same.
+    Assume.that(amounts.stream().distinct().count() > 1);
     if (hasGrandTotal) {
       amounts.add(amounts.stream().mapToLong(Long::longValue).sum() / 2);
       expectedLines.add((long) amounts.size());
