@@ -143,6 +143,8 @@ class ScriptClient(Client):
         if status != 200:
             return [f"status-{status}"] * len(packets)
         results = parse_upload_response(content)
+        if len(results) != len(packets):
+            raise RuntimeError(f"{len(packets)} packets got {len(results)} results")
         return [result if isinstance(result, str) else result.hex() for result in results]
 
     def upload_payments(self, gateway: int, payments: list[Payment]) -> list[str]:

@@ -14,10 +14,11 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
-from cluster import COMMAND_TIMEOUT_S, ServerProcesses
+from cluster import ServerProcesses
 from proxies import Link, Mode, Proxies
 from support.harness import BASE_PORT, OFFPAY, create_run_directory, log_message
 
+COMMAND_TIMEOUT_S = 180
 SPOOL_HEALTHY, SPOOL_READ_ONLY, SPOOL_BAD_SECTOR, SPOOL_FULL = range(4)
 CORES = sorted(os.sched_getaffinity(0))
 resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
@@ -118,8 +119,10 @@ class FaultCluster(ServerProcesses):
             if not control_file.exists():
                 self.set_fault(name)
             role, core_count = name.split("-")[0], self.gateway_core_count
-            if role == "gateway" and core_count:
-                os.sched_setaffinity(0, CORES[:core_count])
+            if core_count:
+                os.sched_setaffinity(
+                    0, CORES[:core_count] if role == "gateway" else CORES[core_count:]
+                )
             self.start_process(
                 name,
                 *(role, "--directory", self.directory / name),

@@ -44,12 +44,13 @@ def require_condition(predicate: Callable[[], object], timeout_s: float, descrip
 
 
 def wait_until(predicate: Callable[[], object], timeout_s: float, interval_s: float = 0.25) -> bool:
-    """Returns whether predicate held within timeout_s."""
-    try:
-        cluster.wait_until(predicate, "the predicate", timeout_s, interval_s)
-    except TimeoutError:
-        return False
-    return True
+    """Returns whether predicate held in a call that began within timeout_s."""
+    deadline = time.monotonic() + timeout_s
+    while time.monotonic() < deadline:
+        if predicate():
+            return True
+        time.sleep(interval_s)
+    return False
 
 
 def report_violations(violations: list[str]) -> NoReturn:
