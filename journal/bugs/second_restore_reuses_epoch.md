@@ -24,3 +24,14 @@ The case `second_restore_lowers_key_ids` restores a backup of 3 minutes and then
 and the seller's receipt for 7.00 has no money behind it.
 
 **Cost.** A restore writes to the backup, and warns if it cannot.
+
+## A third record
+
+The likely second restore corrects the choice of a wrong backup, so it has another backup but the same operator. A restore therefore also records itself in the user's state directory, by bank id.
+`BackupFaultTest.restore_againWithOutdatedOfflineDirectory_*` runs with each record alone. The case now deletes that record, and remains for a restore on another machine.
+
+| Other option | Why not |
+|---|---|
+| Ids from the absolute time | For 45 years, 15 bits give one id in 12 hours, and a second restore usually follows within hours. |
+| A second epoch with the highest id | An epoch has no end, so the restored cluster's own verdicts would stay in doubt for ever. |
+| New phones order epochs by their keys' dates | It cannot resolve equal ids, needs the rule in both wallets, the relay and claims, and leaves released phones exposed. |

@@ -2,7 +2,7 @@
 the first restore. Key ids grow with a backup's age, so the second restore's are the lower ones.
 Phones that met the first restored cluster must keep working.
 
-CONTROL=1 gives the second restore the latest `offline/`.
+The second restore runs as if on another machine. CONTROL=1 runs it on the first one's.
 """
 
 import shutil
@@ -38,8 +38,9 @@ seller.sell_to(payer, 7)
 if any(synchronize_wallets(first)) or seller.read_bank_funds()["balance"] != 700:
     raise RuntimeError("the sale did not settle in the first restored cluster")
 first.close()
-offline_directory = first.directory / "offline" if IS_CONTROL else directory / "stored-offline"
-arguments = [directory / "recent-backup", "--offline-keys", offline_directory]
+if not IS_CONTROL:
+    shutil.rmtree(directory / "state/offpay/restores")
+arguments = [directory / "recent-backup", "--offline-keys", directory / "stored-offline"]
 second = FaultCluster(OFFPAY, directory / "second", BASE_PORT, 1, 1, restore_arguments=arguments)
 second.start_cluster()
 run_logged(second, "keys", "list")

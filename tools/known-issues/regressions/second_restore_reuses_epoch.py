@@ -1,5 +1,6 @@
 """A backup is restored twice, the second time from stored copies of the backup and of `offline/`,
-which predate the first restore. Phones that met the first restored cluster must keep working.
+which predate the first restore, and on a machine without its record. Phones that met the first
+restored cluster must keep working.
 
 CONTROL=1 restores the same backup directory again.
 """
@@ -33,6 +34,7 @@ seller.sell_to(payer, 7)
 if any(connect_wallets(first)) or seller.read_bank_funds()["balance"] != 700:
     raise RuntimeError("the sale did not settle in the first restored cluster")
 first.close()
+shutil.rmtree(directory / "state/offpay/restores")
 backup_directory = directory / ("backup" if IS_CONTROL else "stored-backup")
 second = FaultCluster(
     OFFPAY,

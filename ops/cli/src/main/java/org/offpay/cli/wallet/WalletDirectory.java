@@ -14,6 +14,7 @@ import org.offpay.api.ApiException;
 import org.offpay.api.ApiJson;
 import org.offpay.client.ApiClient;
 import org.offpay.io.DurableFiles;
+import org.offpay.io.UserState;
 import org.offpay.protocol.DeviceId;
 import org.offpay.protocol.WalletKey;
 import org.offpay.protocol.crypto.PortableCryptoProvider;
@@ -211,11 +212,7 @@ final class WalletDirectory implements Closeable {
 
   /** The counter is in the user's state directory, so a copy of the wallet does not include it. */
   private static SigningCounter openSigningCounter(SigningKey key) {
-    String stateHome = System.getenv().getOrDefault("XDG_STATE_HOME", "");
-    Path directory =
-        stateHome.isEmpty()
-            ? Path.of(System.getProperty("user.home"), ".local/state/offpay")
-            : Path.of(stateHome, "offpay");
+    Path directory = UserState.getDirectory();
     try {
       DurableFiles.createDirectories(directory);
     } catch (IOException e) {

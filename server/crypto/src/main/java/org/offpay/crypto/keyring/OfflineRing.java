@@ -49,7 +49,7 @@ public final class OfflineRing {
    * every earlier key, a new signing and sealing key, and the {@link RestoreEpoch}.
    *
    * @param savedRings the rings in the backup
-   * @param restoredRing that of an earlier restore of the backup, which this directory may lack
+   * @param restoredRing that of an earlier restore, which this directory may lack
    * @param serverDirectories by server name
    * @param isRehearsal leaves this directory unchanged, since the old cluster goes on rotating keys
    */

@@ -20,6 +20,8 @@ import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.admin.ClusterDirectory;
 import org.offpay.admin.GatewayClients;
 import org.offpay.admin.ServerId;
@@ -46,6 +48,7 @@ import org.offpay.crypto.keyring.KeyKind;
 import org.offpay.crypto.keyring.KeyRing;
 import org.offpay.crypto.keyring.OfflineRing;
 import org.offpay.io.FileIo;
+import org.offpay.io.UserState;
 import org.offpay.ledger.api.command.RegisterWallet;
 import org.offpay.localcluster.LocalCluster;
 import org.offpay.localcluster.LocalClusterOptions;
@@ -379,9 +382,11 @@ class BackupFaultTest {
         .contains("needs shard 3");
   }
 
-  @Test
-  void restore_againWithOutdatedOfflineDirectory_keepsTheFirstKeysAndReusesNoId()
-      throws IOException {
+  /** Only one copy of the first restore's record is left: the backup's, or the user's. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void restore_againWithOutdatedOfflineDirectory_keepsTheFirstKeysAndReusesNoId(
+      boolean isRecordInBackup) throws IOException {
     Instant start = Instant.now();
     BackupWriter.writeBackup(test.getCluster().getAdmin(), getBackup().path());
     List<KeyRing> rings = new ArrayList<>();
@@ -392,6 +397,9 @@ class BackupFaultTest {
       ClusterDirectory restored = new ClusterDirectory(root.resolve(name).resolve("cluster.json"));
       new Restores(getBackup().path(), offline, List.of()).writeCluster(restored, LAYOUT);
       rings.add(OfflineRing.findRing(restored.getOfflineDirectory()).orElseThrow().decodeRing());
+      Path userRecord = UserState.getDirectory().resolve("restores/" + rings.get(0).getBankId());
+      FileUtils.deleteDirectory(
+          (isRecordInBackup ? userRecord : getBackup().path().resolve("restore-records")).toFile());
     }
 
     int firstId = rings.get(0).getActiveKey(KeyKind.SIGNING).id();

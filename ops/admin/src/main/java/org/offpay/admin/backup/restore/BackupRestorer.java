@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -24,6 +25,7 @@ import org.offpay.api.policy.StoredPolicy;
 import org.offpay.cluster.config.DocumentType;
 import org.offpay.cluster.config.FileNames;
 import org.offpay.cluster.config.Topology;
+import org.offpay.crypto.keyring.KeyKind;
 import org.offpay.crypto.keyring.KeyRing;
 import org.offpay.crypto.keyring.KeyRingDocument;
 import org.offpay.crypto.keyring.OfflineRing;
@@ -32,6 +34,7 @@ import org.offpay.ledger.RestorePoint;
 import org.offpay.ledger.RestoredLedger;
 import org.offpay.ledgerclient.admin.PacketCopyExport;
 import org.offpay.ledgerclient.admin.PacketCopyListing;
+import org.offpay.protocol.BankId;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -77,7 +80,8 @@ public record BackupRestorer(
   private BackupContent restoreLockedBackup(ClusterDirectory directory, ClusterLayout layout)
       throws IOException {
     BaseBackup base = BackupVerifier.selectBase(backup, options.untilMillis());
-    OfflineRing offlineRing = new OfflineRing(offlineDirectory, base.decodeRing().getBankId());
+    BankId bankId = base.decodeRing().getBankId();
+    OfflineRing offlineRing = new OfflineRing(offlineDirectory, bankId);
     if (!options.isRehearsal() && !Files.isWritable(offlineDirectory)) {
       throw new IOException(
           offlineDirectory + " must be writable: a restore records its new keys there");
@@ -92,9 +96,12 @@ public record BackupRestorer(
       // The serial floor must not fall back with a slow local clock.
       long nowMillis = Math.max(System.currentTimeMillis(), content.restoredToMillis());
       List<KeyRing> rings = cluster.decodeRings(backup);
-      RestoreRecords records = new RestoreRecords(backup);
+      List<RestoreRecords> records =
+          List.of(RestoreRecords.ofBackup(backup), RestoreRecords.ofUser(bankId));
       RestoreHistory earlier =
-          RestoreHistory.readFrom(offlineDirectory).addRestores(records.readHistory());
+          records.stream()
+              .map(RestoreRecords::readHistory)
+              .reduce(RestoreHistory.readFrom(offlineDirectory), RestoreHistory::addRestores);
       long savedFloor = cluster.getLedger(0).getSerialFloor();
       RestorePoint point =
           RestorePoint.create(nowMillis, options.gracePeriod())
@@ -123,7 +130,10 @@ public record BackupRestorer(
           (newOfflineDirectory, servers) ->
               offlineRing.restoreBank(
                   rings,
-                  records.findRing(),
+                  records.stream()
+                      .flatMap(copy -> copy.findRing().stream())
+                      .max(
+                          Comparator.comparingInt(ring -> ring.getActiveKey(KeyKind.SIGNING).id())),
                   content.restoredToMillis(),
                   nowMillis,
                   newOfflineDirectory,
@@ -134,7 +144,7 @@ public record BackupRestorer(
       restores.writeTo(staged.getDirectory().getOfflineDirectory());
       if (!options.isRehearsal()) {
         restores.writeTo(offlineDirectory);
-        records.copyFrom(offlineDirectory);
+        records.forEach(copy -> copy.copyFrom(offlineDirectory));
       }
       installReplicas(cluster, staged.getDirectory());
       installPacketCopies(staged.getDirectory());

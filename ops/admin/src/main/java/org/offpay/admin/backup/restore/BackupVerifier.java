@@ -44,7 +44,7 @@ public final class BackupVerifier {
     try (ReplayedCluster cluster = new ReplayedCluster(latest, workDirectory)) {
       BackupContent content = cluster.replayLogs(backup, Long.MAX_VALUE);
       cluster.decodeRings(backup);
-      new RestoreRecords(backup).verifyFiles();
+      RestoreRecords.ofBackup(backup).verifyFiles();
       verifyPacketCopies(new PacketCopyExport(backup.getPacketCopyDirectory()));
       return content;
     }

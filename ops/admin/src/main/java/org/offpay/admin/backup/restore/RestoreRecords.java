@@ -8,20 +8,32 @@ import org.offpay.crypto.keyring.KeyRing;
 import org.offpay.crypto.keyring.KeyRingDocument;
 import org.offpay.crypto.keyring.OfflineRing;
 import org.offpay.io.DurableFiles;
+import org.offpay.io.UserState;
+import org.offpay.protocol.BankId;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A backup's copy of what its restores have recorded in the offline directory. With it, a restore
- * that gets an outdated offline directory reuses no key id, serial or feed position.
+ * A copy of what restores have recorded in the offline directory. With it, a restore that gets an
+ * outdated offline directory reuses no key id, serial or feed position.
  */
 final class RestoreRecords {
   private static final Logger LOGGER = LoggerFactory.getLogger(RestoreRecords.class);
 
   private final Path directory;
 
-  RestoreRecords(BackupDirectory backup) {
-    directory = backup.path().resolve("restore-records");
+  private RestoreRecords(Path directory) {
+    this.directory = directory;
+  }
+
+  /** Returns the copy that the restores of {@code backup} share. */
+  static RestoreRecords ofBackup(BackupDirectory backup) {
+    return new RestoreRecords(backup.path().resolve("restore-records"));
+  }
+
+  /** Returns the copy that this user's restores share, of any backup of the bank. */
+  static RestoreRecords ofUser(BankId bankId) {
+    return new RestoreRecords(UserState.getDirectory().resolve("restores/" + bankId));
   }
 
   RestoreHistory readHistory() {
@@ -38,7 +50,7 @@ final class RestoreRecords {
     findRing();
   }
 
-  /** A backup on a read-only medium can still be restored. */
+  /** A backup on a read-only medium can still be restored, also by a user without a home. */
   void copyFrom(Path offlineDirectory) {
     try {
       DurableFiles.createDirectories(directory);
@@ -46,7 +58,7 @@ final class RestoreRecords {
       RestoreHistory.readFrom(offlineDirectory).writeTo(directory);
     } catch (IOException e) {
       LOGGER.warn(
-          "Cannot write {}, so only {} records this restore, and another one needs it: {}",
+          "Cannot record this restore in {}, so another one needs the latest {}: {}",
           directory,
           offlineDirectory,
           e.toString());
