@@ -49,3 +49,13 @@ the day 6.1 million events, of which 3.9 million were payments to 5,000 merchant
 
 The report and the payout each read the whole day, so 100 million events would take over 10 minutes at this rate. Shards could be summed
 in parallel; the client now asks for one page at a time.
+
+## Payouts after a restore
+
+A restored balance includes each payout that the restore lost. The first guard held only the days that ended before the restore, and only for the
+recovery period, so a sweep of the next day paid the same money again. So did a sweep while the repeated payout was still open for lack of funds, and a
+later day's net, in which lost sales settle again.
+
+The ledger cannot know what it has lost, and a record of payouts on the operator's disk may be lost with the cluster. So `day pay` now waits for a
+statement from the bank, which `day repeat-payouts` makes once it has sent the saved lists. The statement names the restore, and never times out.
+Open debits are not subtracted from a payout but hold it, because the amount under a day's reference must not depend on the order of repetitions.

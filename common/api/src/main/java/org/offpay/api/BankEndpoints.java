@@ -356,6 +356,15 @@ public final class BankEndpoints {
           DayClosing.class,
           BusinessDay.class,
           "Close a business day whose cut-off has passed");
+  public static final Endpoint<Void, BusinessDayList> CONFIRM_REPEATED_PAYOUTS =
+      TABLE.addWrite(
+          "confirmRepeatedPayouts",
+          Access.FUNDING,
+          "POST /v1/bank/payout-confirmations",
+          Void.class,
+          BusinessDayList.class,
+          "State that every debit which the latest restore lost has been sent again");
+
   public static final Endpoint<Void, BusinessDayList> LIST_DAYS =
       TABLE.addRead(
           "listDays",

@@ -276,6 +276,10 @@ public final class BankCalls {
     return CallBuilder.of(BankEndpoints.CLOSE_DAY).build(closing);
   }
 
+  public static ApiCall<BusinessDayList> confirmRepeatedPayouts() {
+    return CallBuilder.of(BankEndpoints.CONFIRM_REPEATED_PAYOUTS).build();
+  }
+
   public static ApiCall<BusinessDayList> listDays() {
     return CallBuilder.of(BankEndpoints.LIST_DAYS).build();
   }

@@ -9,8 +9,10 @@ import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.offpay.api.ApiException;
@@ -20,6 +22,7 @@ import org.offpay.api.day.BusinessDay;
 import org.offpay.api.day.BusinessDayList;
 import org.offpay.api.day.DayClosing;
 import org.offpay.api.history.Cursor;
+import org.offpay.ledger.api.Cbor;
 import org.offpay.ledger.api.Document;
 import org.offpay.ledger.api.Done;
 import org.offpay.ledger.api.Limits;
@@ -43,14 +46,46 @@ public record BusinessDays(BankContext bank, Policies policies) {
   private static final String DOCUMENT_NAME = "business-days";
   private static final int MAX_STORED_DAY_COUNT = 400;
 
+  /** Holds the serial floor of the latest restore whose lost payouts the bank has repeated. */
+  private static final String CONFIRMATION_DOCUMENT_NAME = "repeated-payouts";
+
   public CompletableFuture<BusinessDayList> listDays() {
-    return readDocument()
+    return bank.ledger()
+        .callShard(0, new ReadRestoreStatus())
+        .thenCombine(readConfirmation(), BusinessDays::describeRestore)
         .thenCombine(
-            bank.ledger().callShard(0, new ReadRestoreStatus()),
-            (document, restore) ->
-                new BusinessDayList(
-                    decodeDays(document),
-                    restore.isRecovering() ? restore.versionFloorMillis() : null));
+            readDocument(),
+            (restore, document) -> new BusinessDayList(decodeDays(document), restore.orElse(null)));
+  }
+
+  /** Records that the latest restore has left no payout to repeat. A later restore voids it. */
+  public CompletableFuture<BusinessDayList> confirmRepeatedPayouts() {
+    return bank.ledger()
+        .callShard(0, new ReadRestoreStatus())
+        .thenCombine(
+            readConfirmation(),
+            (restore, current) ->
+                new PutDocument(
+                    CONFIRMATION_DOCUMENT_NAME,
+                    current.version(),
+                    Cbor.encode(restore.serialFloor())))
+        .thenCompose(put -> bank.ledger().callShard(0, put))
+        .thenCompose(done -> listDays());
+  }
+
+  private static Optional<BusinessDayList.LatestRestore> describeRestore(
+      ReadRestoreStatus.Result status, Document confirmation) {
+    return status.serialFloor() == 0
+        ? Optional.empty()
+        : Optional.of(
+            new BusinessDayList.LatestRestore(
+                status.computeRestoredAtMillis(),
+                status.recoveryEndMillis(),
+                Arrays.equals(confirmation.content(), Cbor.encode(status.serialFloor()))));
+  }
+
+  private CompletableFuture<Document> readConfirmation() {
+    return bank.ledger().callShard(0, new GetDocument(CONFIRMATION_DOCUMENT_NAME, 0));
   }
 
   public CompletableFuture<BusinessDay> closeDay(DayClosing closing, String actor) {

@@ -1,5 +1,7 @@
 package org.offpay.ledger;
 
+import static org.offpay.ledger.api.query.ReadRestoreStatus.MAX_SERIALS_PER_MILLISECOND;
+
 import java.time.Duration;
 
 /**
@@ -10,9 +12,6 @@ import java.time.Duration;
  */
 public record RestorePoint(long serialFloor, long graceEndMillis) {
   static final RestorePoint NONE = new RestorePoint(0, 0);
-
-  /** No wallet obtains serials at this rate, and the floor stays below 2^53 until the year 2255. */
-  private static final long MAX_SERIALS_PER_MILLISECOND = 1_000;
 
   /** Exceeds the serials that a wallet obtains before real time overtakes a wrong clock. */
   private static final long MIN_FLOOR_STEP =

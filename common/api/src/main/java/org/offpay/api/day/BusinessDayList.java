@@ -7,9 +7,15 @@ import org.jspecify.annotations.Nullable;
 /** The latest closed days, newest first. */
 public record BusinessDayList(
     List<BusinessDay> days,
-    @JsonPropertyDescription(
-            "Only in a recovery period: days that ended by then may have lost payouts.")
-        @Nullable Long restoredAtMillis) {
+    @JsonPropertyDescription("Absent unless the ledger was restored from a backup.")
+        @Nullable LatestRestore restore) {
+  /** A restored balance includes what the old cluster paid out, until that is withdrawn again. */
+  public record LatestRestore(
+      long restoredAtMillis,
+      long recoveryEndMillis,
+      @JsonPropertyDescription("Whether the bank has confirmed that it repeated the lost payouts.")
+          boolean payoutsRepeated) {}
+
   public BusinessDayList(List<BusinessDay> days) {
     this(days, null);
   }

@@ -14,6 +14,9 @@ import org.offpay.api.Currency;
 import org.offpay.api.ErrorCode;
 import org.offpay.api.Validation;
 import org.offpay.api.bank.WalletDetails;
+import org.offpay.api.claim.Claim;
+import org.offpay.api.claim.ClaimPage;
+import org.offpay.api.claim.OpenWritePage;
 import org.offpay.api.history.Cursor;
 import org.offpay.api.history.EventPage;
 import org.offpay.api.history.LedgerEvent;
@@ -128,6 +131,26 @@ public record BankSession(
     return events;
   }
 
+  public List<Claim> readClaims() throws IOException {
+    List<Claim> claims = new ArrayList<>();
+    ClaimPage page = new ClaimPage(List.of(), null, 0);
+    do {
+      page = execute(BankCalls.listClaims(page.nextWallet(), page.nextSerial()));
+      claims.addAll(page.claims());
+    } while (page.nextWallet() != null);
+    return claims;
+  }
+
+  public List<OpenWritePage> readWritePages() throws IOException {
+    List<OpenWritePage> pages = new ArrayList<>();
+    OpenWritePage page = new OpenWritePage(List.of(), null, null);
+    do {
+      page = execute(BankCalls.listOpenWrites(page.nextId()));
+      pages.add(page);
+    } while (page.nextId() != null);
+    return pages;
+  }
+
   /** Returns the wallet with the id or the external reference {@code text}. */
   public WalletDetails resolveWallet(String text) throws IOException {
     List<WalletDetails> matches = new ArrayList<>();
@@ -167,7 +190,7 @@ public record BankSession(
     return reason == null || call.method().equals("GET") ? call : call.withReason(reason);
   }
 
-  private Optional<WalletDetails> findByReference(String reference) throws IOException {
+  Optional<WalletDetails> findByReference(String reference) throws IOException {
     return findWallet(BankCalls.findWallet(reference, Consistency.AVAILABLE));
   }
 

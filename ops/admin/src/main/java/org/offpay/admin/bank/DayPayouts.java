@@ -25,7 +25,7 @@ import org.offpay.protocol.WalletId;
  * @param sweeps whether to pay the whole closing balance instead of the net amount
  */
 public record DayPayouts(BankSession bank, DayReport report, boolean sweeps, boolean isDryRun) {
-  private static final int BATCH_SIZE = 4_000;
+  public static final int BATCH_SIZE = 4_000;
 
   /** What became of a payout. */
   public enum PayoutState {
@@ -69,28 +69,20 @@ public record DayPayouts(BankSession bank, DayReport report, boolean sweeps, boo
       throw new IllegalStateException(
           "a merchant is not registered: repeat the registration that a restore lost; 'offpay audit --full' names it");
     }
-    Long restoredAtMillis = bank.execute(BankCalls.listDays()).restoredAtMillis();
-    boolean mayHaveLostPayouts =
-        restoredAtMillis != null && report.day().toMillis() <= restoredAtMillis;
+    RestoreHolds holds = RestoreHolds.readHolds(bank, report.day(), sweeps);
     for (int start = 0; start < planned.size(); start += BATCH_SIZE) {
       List<Payout> checked =
-          checkPayouts(planned.subList(start, Math.min(start + BATCH_SIZE, planned.size())));
-      if (mayHaveLostPayouts) {
-        checked = checked.stream().map(DayPayouts::refuseIfDue).toList();
-      }
+          checkPayouts(planned.subList(start, Math.min(start + BATCH_SIZE, planned.size())))
+              .stream()
+              .map(payout -> applyHold(payout, holds.findCause(payout.wallet())))
+              .toList();
       handler.handlePage(isDryRun ? checked : sendPayouts(checked));
     }
   }
 
-  /** The old cluster may have paid more under this reference than the restored events add up to. */
-  private static Payout refuseIfDue(Payout payout) {
-    return payout.state() == PayoutState.DUE
-        ? payout.withResult(
-            payout.amount(),
-            PayoutState.NOT_PAID,
-            "a restore may have lost this payout: repeat the paid rows of the saved list with"
-                + " 'offpay bank import-payouts --shared-references --ignore-unknown-columns',"
-                + " then pay the next day with --sweep")
+  private static Payout applyHold(Payout payout, @Nullable String cause) {
+    return cause != null && payout.state() == PayoutState.DUE
+        ? payout.withResult(payout.amount(), PayoutState.NOT_PAID, cause)
         : payout;
   }
 

@@ -46,7 +46,8 @@ import picocli.CommandLine.Parameters;
       DayCommand.Close.class,
       DayCommand.ListDays.class,
       DayCommand.Report.class,
-      DayCommand.Pay.class
+      DayCommand.Pay.class,
+      RepeatPayoutsCommand.class
     })
 final class DayCommand {
   private static final String DATE_DESCRIPTION = "The business day, such as 2027-05-31.";

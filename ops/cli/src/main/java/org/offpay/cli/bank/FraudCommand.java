@@ -184,8 +184,7 @@ final class FraudCommand {
       return Stream.concat(
               ListProofs.readProofs(bank, null, /* hasOtherPayments= */ false).stream()
                   .map(FraudProof::rejectedPayment),
-              RecoveryItems.readClaims(bank).stream()
-                  .flatMap(claim -> Stream.ofNullable(claim.signedPayment())))
+              bank.readClaims().stream().flatMap(claim -> Stream.ofNullable(claim.signedPayment())))
           .filter(signed -> signed.payment().computeId().equals(new PaymentId(bytes)))
           .findFirst()
           .orElseThrow(

@@ -19,7 +19,7 @@ record OpenPayouts(boolean isRecovering, Set<Key> listed) {
   record Key(Object wallet, String reference) {}
 
   static OpenPayouts readPayouts(BankSession bank) throws IOException {
-    List<OpenWritePage> pages = RecoveryItems.readWritePages(bank);
+    List<OpenWritePage> pages = bank.readWritePages();
     return new OpenPayouts(
         pages.stream().anyMatch(page -> Boolean.TRUE.equals(page.recovering())),
         pages.stream()

@@ -3,16 +3,13 @@ package org.offpay.cli.bank;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.offpay.admin.bank.BankSession;
 import org.offpay.api.ApiJson;
 import org.offpay.api.claim.Claim;
-import org.offpay.api.claim.ClaimPage;
 import org.offpay.api.claim.ClaimStanding;
 import org.offpay.api.claim.OpenWriteDetails;
-import org.offpay.api.claim.OpenWritePage;
 import org.offpay.cli.common.TextTable;
 import org.offpay.client.BankCalls;
 
@@ -22,34 +19,14 @@ import org.offpay.client.BankCalls;
  */
 record RecoveryItems(List<Claim> claims, List<OpenWriteDetails> writes) {
   static RecoveryItems readItems(BankSession bank) throws IOException {
-    return new RecoveryItems(readClaims(bank), readWrites(bank));
-  }
-
-  static List<Claim> readClaims(BankSession bank) throws IOException {
-    List<Claim> claims = new ArrayList<>();
-    ClaimPage page = new ClaimPage(List.of(), null, 0);
-    do {
-      page = bank.execute(BankCalls.listClaims(page.nextWallet(), page.nextSerial()));
-      claims.addAll(page.claims());
-    } while (page.nextWallet() != null);
-    return claims;
+    return new RecoveryItems(bank.readClaims(), readWrites(bank));
   }
 
   static List<OpenWriteDetails> readWrites(BankSession bank) throws IOException {
-    return readWritePages(bank).stream()
+    return bank.readWritePages().stream()
         .flatMap(page -> page.writes().stream())
         .sorted(Comparator.comparingLong(OpenWriteDetails::openedAtMillis))
         .toList();
-  }
-
-  static List<OpenWritePage> readWritePages(BankSession bank) throws IOException {
-    List<OpenWritePage> pages = new ArrayList<>();
-    OpenWritePage page = new OpenWritePage(List.of(), null, null);
-    do {
-      page = bank.execute(BankCalls.listOpenWrites(page.nextId()));
-      pages.add(page);
-    } while (page.nextId() != null);
-    return pages;
   }
 
   /** Returns whether the ledger is in the recovery period after a restore. */

@@ -43,6 +43,8 @@ final class BankRoutes {
         BankEndpoints.CLOSE_DAY,
         request -> bank.days().closeDay(request.parseBody(), request.actor()));
     routes.addRoute(BankEndpoints.LIST_DAYS, request -> bank.days().listDays());
+    routes.addRoute(
+        BankEndpoints.CONFIRM_REPEATED_PAYOUTS, request -> bank.days().confirmRepeatedPayouts());
     addSnapshotRoutes(routes, bank.snapshots());
     addConsumerRoutes(routes, bank.consumers());
     addClaimRoutes(routes, bank.claims(), bank.openWrites());

@@ -166,6 +166,7 @@ record EndpointExamples(
       case "closeDay" ->
           BankCalls.closeDay(new DayClosing("2020-01-31", "Asia/Kolkata", "22:00", null));
       case "listDays" -> BankCalls.listDays();
+      case "confirmRepeatedPayouts" -> BankCalls.confirmRepeatedPayouts();
       case "listAccountEvents" -> BankCalls.listAccountEvents(wallet, null, 10);
       case "getFeedSettings" -> BankCalls.getFeedSettings();
       case "setFeedSettings" ->

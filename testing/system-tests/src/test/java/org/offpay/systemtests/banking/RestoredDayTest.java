@@ -16,6 +16,7 @@ import org.offpay.api.day.DayClosing;
 import org.offpay.client.BankCalls;
 import org.offpay.localcluster.LocalClusterOptions;
 import org.offpay.localcluster.sample.SamplePayer;
+import org.offpay.localcluster.sample.SamplePayment;
 import org.offpay.localcluster.sample.SampleWallet;
 import org.offpay.systemtests.support.CommandResult;
 import org.offpay.systemtests.support.TestCluster;
@@ -27,13 +28,14 @@ class RestoredDayTest {
   @TempDir private Path directory;
 
   @Test
-  void payDay_restoreLostItsPayouts_withdrawsNothingUntilTheyAreImported() throws IOException {
+  void payDay_restoreLostItsPayouts_withdrawsNothingUntilTheyAreRepeated() throws IOException {
     SampleWallet merchant = test.createWallet(0);
     SamplePayer payer = test.createPayer(0);
     test.settlePayment(payer.createPayment(0, merchant, 10_00));
     Path backup = directory.resolve("backup");
     BackupWriter.writeBackup(test.getCluster().getAdmin(), backup);
-    test.settlePayment(payer.createPayment(1, merchant, 7_00));
+    SamplePayment lostSale = payer.createPayment(1, merchant, 7_00);
+    test.settlePayment(lostSale);
     DayClosing day = closeDayNow(BusinessDayTest.WEST);
     String payouts = test.runCommand("bank", "day", "pay", day.date(), "--all");
     assertThat(payouts).contains("17.00,payout-" + day.date() + ",paid");
@@ -44,31 +46,66 @@ class RestoredDayTest {
     for (String option : new String[] {"--dry-run", "--sweep"}) {
       CommandResult refused = test.tryCommand("bank", "day", "pay", day.date(), "--all", option);
       refused.requireFailure();
-      assertThat(refused.output()).contains(",not_paid,", "import-payouts");
+      assertThat(refused.output()).contains(",not_paid,", "repeat-payouts");
     }
     assertThat(test.getBank().readBalance(merchant).balance()).isEqualTo(10_00);
-
-    test.getBank()
-        .getBankApi()
-        .execute(BankCalls.depositFunds(TransactionRequest.of(merchant.id(), 9_00, "cash")));
-    Path file = Files.writeString(directory.resolve("payouts.csv"), payouts);
-    test.runCommand(
-        "bank",
-        "import-payouts",
-        file.toString(),
-        "--shared-references",
-        "--ignore-unknown-columns");
-    assertThat(test.runCommand("bank", "day", "pay", day.date(), "--all"))
-        .contains("17.00,payout-" + day.date() + ",already_paid");
 
     Path merchants =
         Files.writeString(
             directory.resolve("merchants.csv"), "wallet_reference\n" + merchant.name() + "\n");
-    DayClosing nextDay = closeDayNow(BusinessDayTest.EAST);
-    assertThat(
-            test.runCommand(
-                "bank", "day", "pay", nextDay.date(), "--sweep", "--merchants=" + merchants))
-        .contains(",2.00,payout-" + nextDay.date() + ",paid");
+    depositCash(merchant, 2_00);
+    String nextDate = closeDayNow(BusinessDayTest.EAST).date();
+    String[] sweep = {"bank", "day", "pay", nextDate, "--sweep", "--merchants=" + merchants};
+    assertNotPaid(test.tryCommand(sweep), "repeat-payouts");
+
+    String file = Files.writeString(directory.resolve("payouts.csv"), payouts).toString();
+    assertThat(test.tryCommand("bank", "day", "repeat-payouts", file).requireFailure())
+        .contains("1 payouts are open");
+    assertNotPaid(test.tryCommand(sweep), "withdrawal payout-" + day.date() + " is open");
+    assertThat(test.getBank().readBalance(merchant).balance()).isEqualTo(12_00);
+
+    test.settlePayment(lostSale);
+    test.runCommand("bank", "day", "repeat-payouts", file, file);
+    assertThat(test.runCommand("bank", "day", "pay", day.date(), "--all"))
+        .contains("17.00,payout-" + day.date() + ",already_paid");
+    assertThat(test.runCommand(sweep)).contains(",2.00,payout-" + nextDate + ",paid");
+    assertThat(test.getBank().readBalance(merchant).balance()).isZero();
+  }
+
+  @Test
+  void payDay_netIncludesSaleThatWasPaidBeforeTheRestore_isNotPaid() throws IOException {
+    SampleWallet merchant = test.createWallet(0);
+    depositCash(merchant, 50_00);
+    SamplePayment sale = test.createPayer(0).createPayment(0, merchant, 7_00);
+    Path backup = directory.resolve("backup");
+    BackupWriter.writeBackup(test.getCluster().getAdmin(), backup);
+    test.settlePayment(sale);
+    String payouts =
+        test.runCommand("bank", "day", "pay", closeDayNow(BusinessDayTest.WEST).date(), "--all");
+
+    test.restoreCluster(backup);
+    test.runCommand(
+        "bank",
+        "day",
+        "repeat-payouts",
+        Files.writeString(directory.resolve("payouts.csv"), payouts).toString());
+    test.settlePayment(sale);
+
+    assertNotPaid(
+        test.tryCommand("bank", "day", "pay", closeDayNow(BusinessDayTest.EAST).date(), "--all"),
+        "--sweep");
+    assertThat(test.getBank().readBalance(merchant).balance()).isEqualTo(50_00);
+  }
+
+  private static void assertNotPaid(CommandResult result, String expectedCause) {
+    result.requireFailure();
+    assertThat(result.output()).contains(",not_paid,", expectedCause);
+  }
+
+  private void depositCash(SampleWallet wallet, long amount) throws IOException {
+    test.getBank()
+        .getBankApi()
+        .execute(BankCalls.depositFunds(TransactionRequest.of(wallet.id(), amount, "cash")));
   }
 
   private DayClosing closeDayNow(ZoneId zone) throws IOException {

@@ -4,6 +4,9 @@ import java.util.List;
 
 /** Reads how a shard allows for its latest restore. */
 public record ReadRestoreStatus() implements Query<ReadRestoreStatus.Result> {
+  /** No wallet obtains serials at this rate, and the floor stays below 2^53 until the year 2255. */
+  public static final long MAX_SERIALS_PER_MILLISECOND = 1_000;
+
   /**
    * The status.
    *
@@ -17,7 +20,11 @@ public record ReadRestoreStatus() implements Query<ReadRestoreStatus.Result> {
       boolean isRecovering,
       long recoveryEndMillis,
       long versionFloorMillis,
-      List<SuspendedConsumer> consumers) {}
+      List<SuspendedConsumer> consumers) {
+    public long computeRestoredAtMillis() {
+      return serialFloor / MAX_SERIALS_PER_MILLISECOND;
+    }
+  }
 
   /** A feed consumer that may hold events which the restore with {@code serialFloor} lost. */
   public record SuspendedConsumer(String name, long serialFloor) {}
