@@ -1,8 +1,10 @@
 package org.offpay.ledgerclient;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.offpay.ledger.api.TransferBatch;
+import org.offpay.ledger.api.query.ReadSnapshotFunds;
 import org.offpay.ledger.api.query.ReadSnapshotRows;
 import org.offpay.ledger.api.query.ReadSnapshotRows.Row;
 import org.offpay.protocol.WalletId;
@@ -32,11 +34,31 @@ public final class SnapshotExport {
         .thenApply(page -> page.rows().stream().map(this::addCreditsInTransit).toList());
   }
 
+  /** Reads up to a page of this shard's wallets. It fails if the snapshot lacks one. */
+  public CompletableFuture<ReadSnapshotFunds.Result> readFunds(long[] wallets) {
+    return ledger
+        .callShard(shard, new ReadSnapshotFunds(epoch, wallets), Snapshots.SCAN_TIMEOUT_MILLIS)
+        .thenApply(
+            funds -> {
+              long[] balances = new long[wallets.length];
+              Arrays.setAll(
+                  balances,
+                  index ->
+                      addCreditsInTransit(new WalletId(wallets[index]), funds.balances()[index]));
+              return new ReadSnapshotFunds.Result(balances, funds.escrows());
+            });
+  }
+
   private Row addCreditsInTransit(Row row) {
-    long balance = row.balance();
-    for (TransferBatch batch : batchesInTransit) {
-      balance = Math.addExact(balance, batch.getAmount(row.wallet()));
-    }
+    long balance = addCreditsInTransit(row.wallet(), row.balance());
     return new Row(row.wallet(), row.externalReference(), balance, row.escrow());
+  }
+
+  private long addCreditsInTransit(WalletId wallet, long storedBalance) {
+    long balance = storedBalance;
+    for (TransferBatch batch : batchesInTransit) {
+      balance = Math.addExact(balance, batch.getAmount(wallet));
+    }
+    return balance;
   }
 }

@@ -41,6 +41,7 @@ import org.offpay.ledger.api.query.PendingCredits;
 import org.offpay.ledger.api.query.Query;
 import org.offpay.ledger.api.query.ReadPendingCredits;
 import org.offpay.ledger.api.query.ReadSnapshotCredits;
+import org.offpay.ledger.api.query.ReadSnapshotFunds;
 import org.offpay.ledger.api.query.ReadSnapshotRows;
 import org.offpay.ledger.api.query.ReadWallet;
 import org.offpay.ledger.api.query.ShardState;
@@ -204,6 +205,8 @@ class LedgerClientTest {
     SnapshotExport export = awaitResult(ledger.getSnapshots().openExport(snapshot, 0));
     assertThat(awaitResult(export.readRows(WALLET, 10)))
         .containsExactly(new ReadSnapshotRows.Row(WALLET, "customer", 1_030, 5));
+    assertThat(awaitResult(export.readFunds(new long[] {WALLET.value()})).balances())
+        .containsExactly(1_030);
   }
 
   private Object answerRequest(int shard, ShardRequest<?> request) {
@@ -256,6 +259,8 @@ class LedgerClientTest {
           credits.sequence(),
           new long[] {WALLET.value()},
           new long[] {credits.sequence() == 1 ? 500 : 10L * shard});
+    } else if (query instanceof ReadSnapshotFunds) {
+      return new ReadSnapshotFunds.Result(new long[] {1_000}, new long[] {5});
     } else if (query instanceof ReadSnapshotRows) {
       return new ReadSnapshotRows.Result(
           List.of(new ReadSnapshotRows.Row(WALLET, "customer", 1_000, 5)));

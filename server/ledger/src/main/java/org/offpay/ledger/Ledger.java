@@ -26,6 +26,7 @@ import org.offpay.ledger.api.query.ReadFeed;
 import org.offpay.ledger.api.query.ReadNames;
 import org.offpay.ledger.api.query.ReadSnapshotCredits;
 import org.offpay.ledger.api.query.ReadSnapshotDigest;
+import org.offpay.ledger.api.query.ReadSnapshotFunds;
 import org.offpay.ledger.api.query.ReadSnapshotRows;
 import org.offpay.ledger.api.query.ReadSnapshotSummary;
 import org.offpay.ledger.api.query.ReadStatement;
@@ -79,6 +80,7 @@ public final class Ledger {
     scanHandlers.add(ListPayments.class, query -> openArchive().listPayments(query));
     scanHandlers.add(
         ReadSnapshotSummary.class, query -> readCut(query, SnapshotQueries::readSummary));
+    scanHandlers.add(ReadSnapshotFunds.class, query -> readCut(query, cut -> cut.readFunds(query)));
     scanHandlers.add(ReadSnapshotRows.class, query -> readCut(query, cut -> cut.readRows(query)));
     scanHandlers.add(
         ReadSnapshotCredits.class, query -> readCut(query, cut -> cut.readCredits(query)));

@@ -18,6 +18,7 @@ import org.offpay.ledger.api.TransferBatch;
 import org.offpay.ledger.api.WalletProfile;
 import org.offpay.ledger.api.query.ReadSnapshotCredits;
 import org.offpay.ledger.api.query.ReadSnapshotDigest;
+import org.offpay.ledger.api.query.ReadSnapshotFunds;
 import org.offpay.ledger.api.query.ReadSnapshotRows;
 import org.offpay.ledger.api.query.SnapshotSummary;
 import org.offpay.ledger.api.query.SnapshotTotals;
@@ -90,6 +91,31 @@ final class SnapshotQueries {
             .limit(query.limit())
             .map(entry -> entry.getValue().toRow(entry.getKey()))
             .toList());
+  }
+
+  ReadSnapshotFunds.Result readFunds(ReadSnapshotFunds query) {
+    long[] wallets = query.wallets();
+    long[] balances = new long[wallets.length];
+    long[] escrows = new long[wallets.length];
+    for (int index = 0; index < wallets.length; index++) {
+      long wallet = wallets[index];
+      Sums sums = new Sums();
+      byte[] account = rows.get(Table.ACCOUNT.createKey(wallet));
+      if (account != null) {
+        sums.addAccount(account);
+      } else if (rows.get(Table.PROFILE.createKey(wallet)) == null) {
+        throw new RefusalException(
+            RefusalCode.NOT_FOUND, "the cut holds no wallet " + new WalletId(wallet));
+      }
+      Rows.forEach(
+          rows,
+          Table.USAGE.createKey(wallet),
+          Table.USAGE.createKey(wallet + 1),
+          (key, value) -> sums.addUsage(value));
+      balances[index] = sums.balance;
+      escrows[index] = sums.escrow;
+    }
+    return new ReadSnapshotFunds.Result(balances, escrows);
   }
 
   TransferBatch readCredits(ReadSnapshotCredits query) {

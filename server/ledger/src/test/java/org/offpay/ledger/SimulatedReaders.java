@@ -12,6 +12,7 @@ import org.offpay.ledger.api.command.CutSnapshot;
 import org.offpay.ledger.api.query.PendingCredits;
 import org.offpay.ledger.api.query.ReadPendingCredits;
 import org.offpay.ledger.api.query.ReadSnapshotCredits;
+import org.offpay.ledger.api.query.ReadSnapshotFunds;
 import org.offpay.ledger.api.query.ReadSnapshotRows;
 import org.offpay.ledger.api.query.ReadSnapshotSummary;
 import org.offpay.ledger.api.query.ReadWallet;
@@ -81,6 +82,10 @@ final class SimulatedReaders {
     for (WalletId wallet : wallets) {
       ReadSnapshotRows.Row row =
           cluster.query(wallet.shard(), new ReadSnapshotRows(epoch, wallet, 1)).rows().get(0);
+      ReadSnapshotFunds.Result funds =
+          cluster.query(wallet.shard(), new ReadSnapshotFunds(epoch, new long[] {wallet.value()}));
+      assertThat(funds.balances()).containsExactly(row.balance());
+      assertThat(funds.escrows()).containsExactly(row.escrow());
       long balance =
           row.balance() + inTransit.stream().mapToLong(batch -> batch.getAmount(wallet)).sum();
       assertThat(new ReferenceModel.Money(balance, row.escrow()))

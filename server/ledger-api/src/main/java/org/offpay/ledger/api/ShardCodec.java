@@ -95,6 +95,7 @@ import org.offpay.ledger.api.query.ReadRestoreStatus;
 import org.offpay.ledger.api.query.ReadShard;
 import org.offpay.ledger.api.query.ReadSnapshotCredits;
 import org.offpay.ledger.api.query.ReadSnapshotDigest;
+import org.offpay.ledger.api.query.ReadSnapshotFunds;
 import org.offpay.ledger.api.query.ReadSnapshotRows;
 import org.offpay.ledger.api.query.ReadSnapshotSummary;
 import org.offpay.ledger.api.query.ReadStatement;
@@ -220,7 +221,8 @@ public final class ShardCodec {
           CheckHasDeposits.class,
           ReadWalletReferences.class,
           getAttributedType(),
-          ListAccountEvents.class);
+          ListAccountEvents.class,
+          ReadSnapshotFunds.class);
 
   private static final ClassValue<Class<?>> RESULT_TYPES =
       new ClassValue<>() {

@@ -219,11 +219,11 @@ public final class GeneratorWallets {
   }
 
   /**
-   * All generators together keep two batches in flight for each shard, or more on a small cluster.
+   * All generators together keep four batches in flight for each shard, or more on a small cluster.
    */
   private int computeMaxBatchesInFlight() {
     int ownLimit = Math.min(MAX_BATCHES_IN_FLIGHT, 2 * Runtime.getRuntime().availableProcessors());
-    int clusterLimit = Math.max(ownLimit, 2 * connection.getTopology().shards().size());
+    int clusterLimit = Math.max(ownLimit, 4 * connection.getTopology().shards().size());
     return Math.max(1, Math.min(ownLimit, clusterLimit / generator.count()));
   }
 

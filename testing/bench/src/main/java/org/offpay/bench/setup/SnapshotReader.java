@@ -1,32 +1,34 @@
 package org.offpay.bench.setup;
 
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.offpay.bench.BenchmarkException;
 import org.offpay.bench.history.BalanceRead;
 import org.offpay.bench.history.ReadLog;
 import org.offpay.bench.http.ClosedLoop;
-import org.offpay.ledger.api.query.ReadSnapshotRows;
 import org.offpay.ledgerclient.LedgerSnapshot;
 import org.offpay.ledgerclient.SnapshotExport;
 import org.offpay.ledgerclient.Snapshots;
 import org.offpay.protocol.WalletId;
 
 /**
- * Finds a generator's wallets in the export of a snapshot. Ids are hashes, so it reads every row.
- * It reads them from the nodes, many shards at once, because the few bank gateways would take
- * minutes to convert a country's rows for each generator.
+ * Reads a generator's wallets in a snapshot. It asks the nodes, many shards at once, because the
+ * bank API could only export a country's rows to each generator.
  */
 final class SnapshotReader {
   /** The gateway of a read that went through none. */
   private static final int NO_GATEWAY = -1;
 
-  private static final int ROWS_PER_PAGE = 10_000;
+  private static final int WALLETS_PER_PAGE = 5_000;
 
   private final long[] walletIds;
   private final Long2IntOpenHashMap walletsById;
+  private final AtomicInteger readCount = new AtomicInteger();
   private final ReadLog log;
   private final long startMicros;
   private final long endMicros;
@@ -39,12 +41,11 @@ final class SnapshotReader {
     this.endMicros = endMicros;
     walletsById =
         new Long2IntOpenHashMap(walletIds, IntStream.range(0, walletIds.length).toArray());
-    walletsById.defaultReturnValue(-1);
   }
 
   void readWallets(Snapshots snapshots, long epoch) throws InterruptedException {
     LedgerSnapshot snapshot = snapshots.readSnapshot(epoch).join();
-    boolean[] isFound = new boolean[walletIds.length];
+    long[] sortedIds = LongStream.of(walletIds).sorted().toArray();
     int shardCount = snapshot.shards().size();
     // The generators start at different shards, so that they load all nodes.
     int firstShard = ThreadLocalRandom.current().nextInt(shardCount);
@@ -53,40 +54,41 @@ final class SnapshotReader {
         2 * Runtime.getRuntime().availableProcessors(),
         index -> {
           int shard = (firstShard + index) % shardCount;
+          long[] shardIds =
+              LongStream.of(sortedIds).filter(id -> new WalletId(id).shard() == shard).toArray();
           return snapshots
               .openExport(snapshot, shard)
-              .thenCompose(export -> readRows(export, WalletId.of(shard, 0), isFound));
+              .thenCompose(export -> readPages(export, shardIds, 0));
         });
-    for (int wallet = 0; wallet < walletIds.length; wallet++) {
-      if (!isFound[wallet]) {
-        throw new BenchmarkException(
-            "snapshot " + epoch + " lacks wallet " + new WalletId(walletIds[wallet]));
-      }
+    if (readCount.get() != walletIds.length) {
+      throw new BenchmarkException(
+          "snapshot %d has %d of %d wallets".formatted(epoch, readCount.get(), walletIds.length));
     }
   }
 
-  private CompletableFuture<Void> readRows(
-      SnapshotExport export, WalletId fromWallet, boolean[] isFound) {
+  private CompletableFuture<Void> readPages(SnapshotExport export, long[] ids, int start) {
+    if (start >= ids.length) {
+      return CompletableFuture.completedFuture(null);
+    }
+    long[] page = Arrays.copyOfRange(ids, start, Math.min(ids.length, start + WALLETS_PER_PAGE));
     return export
-        .readRows(fromWallet, ROWS_PER_PAGE)
+        .readFunds(page)
         .thenComposeAsync(
-            rows -> {
-              for (ReadSnapshotRows.Row row : rows) {
-                int wallet = walletsById.get(row.wallet().value());
-                if (wallet >= 0) {
-                  isFound[wallet] = true;
-                  log.recordRead(
-                      wallet,
-                      new BalanceRead(
-                          wallet, NO_GATEWAY, startMicros, endMicros, row.balance(), row.escrow()));
-                }
+            funds -> {
+              for (int index = 0; index < page.length; index++) {
+                int wallet = walletsById.get(page[index]);
+                log.recordRead(
+                    wallet,
+                    new BalanceRead(
+                        wallet,
+                        NO_GATEWAY,
+                        startMicros,
+                        endMicros,
+                        funds.balances()[index],
+                        funds.escrows()[index]));
               }
-              return rows.size() < ROWS_PER_PAGE
-                  ? CompletableFuture.completedFuture(null)
-                  : readRows(
-                      export,
-                      new WalletId(rows.get(rows.size() - 1).wallet().value() + 1),
-                      isFound);
+              readCount.addAndGet(page.length);
+              return readPages(export, ids, start + page.length);
             });
   }
 }

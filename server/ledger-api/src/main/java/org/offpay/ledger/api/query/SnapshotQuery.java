@@ -7,6 +7,10 @@ package org.offpay.ledger.api.query;
  * @param <R> the type of its result
  */
 public sealed interface SnapshotQuery<R> extends ScanQuery<R>
-    permits ReadSnapshotSummary, ReadSnapshotRows, ReadSnapshotCredits, ReadSnapshotDigest {
+    permits ReadSnapshotSummary,
+        ReadSnapshotFunds,
+        ReadSnapshotRows,
+        ReadSnapshotCredits,
+        ReadSnapshotDigest {
   long epoch();
 }
