@@ -4,7 +4,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.offpay.cluster.config.Address;
 import org.offpay.cluster.config.ClusterConfig;
@@ -28,6 +28,7 @@ import org.offpay.ledger.api.command.RegisterFormerWallet;
 import org.offpay.ledger.api.command.RegisterWallet;
 import org.offpay.ledger.api.query.CheckRegistration;
 import org.offpay.ledger.api.query.FindRegistration;
+import org.offpay.ledger.api.query.PendingCredits;
 import org.offpay.ledger.api.query.ReadRestoreStatus;
 import org.offpay.ledger.api.query.ReadShard;
 import org.offpay.ledger.api.query.ReadWallet;
@@ -48,6 +49,7 @@ public final class LedgerClient implements AutoCloseable {
   private final ShardClient shardClient;
   private final ClusterDocuments documents;
   private final DocumentWatcher<Topology> topologyWatcher;
+  private final TransitReader transitReader = new TransitReader(this);
   private @Nullable Transport ownedTransport;
 
   /**
@@ -158,8 +160,18 @@ public final class LedgerClient implements AutoCloseable {
     return requireHomeShard(wallet)
         .thenCompose(
             unused ->
-                new BalanceReader(this, wallet, consistency)
+                new BalanceReader(this, transitReader, wallet, consistency)
                     .execute(getTopology().getActiveShardCount()));
+  }
+
+  /**
+   * Returns whether any of the first {@code shardCount} shards holds a credit for {@code wallet}
+   * that its home shard has not acknowledged. The home shard's own outbox does not count.
+   */
+  public CompletableFuture<Boolean> checkCreditsInTransit(WalletId wallet, int shardCount) {
+    return transitReader
+        .readCredits(wallet, shardCount, ReadConsistency.CONSISTENT)
+        .thenApply(answers -> answers.stream().anyMatch(answer -> !answer.credits().isEmpty()));
   }
 
   /** Executes {@code debit}. It succeeds if the balance covers it, credits in transit included. */
@@ -331,17 +343,24 @@ public final class LedgerClient implements AutoCloseable {
   }
 
   /**
-   * Includes the home shard, which nets credits for its own wallets in an outbox too. Takes the
-   * shard count from it, because this process's topology may be stale.
+   * Flushes the outboxes that hold a credit for {@code wallet}, and that of its home shard. Takes
+   * the shard count from it, because this process's topology may be stale.
    */
   private CompletableFuture<List<Done>> flushOutboxes(WalletId wallet) {
     FlushOutbox flush = new FlushOutbox(wallet.shard());
     return callShard(wallet.shard(), new ReadShard())
         .thenCompose(
             home ->
+                transitReader.readCredits(wallet, home.shardCount(), ReadConsistency.CONSISTENT))
+        .thenCompose(
+            answers ->
                 Futures.collectResults(
-                    IntStream.range(0, home.shardCount())
-                        .mapToObj(shard -> callShard(shard, flush))
+                    Stream.concat(
+                            Stream.of(wallet.shard()),
+                            answers.stream()
+                                .filter(answer -> !answer.credits().isEmpty())
+                                .map(PendingCredits::sourceShard))
+                        .map(shard -> callShard(shard, flush))
                         .toList()));
   }
 

@@ -6,6 +6,7 @@ import static org.offpay.transport.TestNetwork.awaitResult;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -37,9 +38,9 @@ import org.offpay.ledger.api.command.RegisterWallet;
 import org.offpay.ledger.api.command.Withdraw;
 import org.offpay.ledger.api.query.FindRegistration;
 import org.offpay.ledger.api.query.GetDocument;
+import org.offpay.ledger.api.query.ListPendingCredits;
 import org.offpay.ledger.api.query.PendingCredits;
 import org.offpay.ledger.api.query.Query;
-import org.offpay.ledger.api.query.ReadPendingCredits;
 import org.offpay.ledger.api.query.ReadSnapshotCredits;
 import org.offpay.ledger.api.query.ReadSnapshotFunds;
 import org.offpay.ledger.api.query.ReadSnapshotRows;
@@ -68,6 +69,8 @@ class LedgerClientTest {
   private final List<Call> calls = new CopyOnWriteArrayList<>();
   private ScriptedCluster cluster;
   private LedgerClient ledger;
+
+  private volatile int emptyShard = -1;
 
   @BeforeEach
   void startCluster() throws IOException {
@@ -132,6 +135,40 @@ class LedgerClientTest {
     boolean wasEarlierDone = awaitResult(later.thenApply(balance -> earlier.isDone()));
     assertThat(wasEarlierDone).isFalse();
     assertThat(awaitResult(later).unavailableShards()).contains(1);
+  }
+
+  @Test
+  void readBalance_manyWalletsInOneDispatch_shareOneCallToEachShard() {
+    awaitResult(ledger.readBalance(WALLET, ReadConsistency.CONSISTENT));
+    awaitResult(ledger.getTopologyWatcher().refresh());
+    calls.clear();
+    List<WalletId> wallets =
+        IntStream.range(0, 500)
+            .mapToObj(index -> index % 100 == 7 ? WALLET : WalletId.of(0, 1_000 + index))
+            .toList();
+
+    List<CompletableFuture<WalletBalance>> reads =
+        awaitResult(
+            CompletableFuture.supplyAsync(
+                () ->
+                    wallets.stream()
+                        .map(wallet -> ledger.readBalance(wallet, ReadConsistency.CONSISTENT))
+                        .toList(),
+                ledger.getShardClient().getScheduler()));
+
+    for (int index = 0; index < wallets.size(); index++) {
+      assertThat(awaitResult(reads.get(index)).balance())
+          .isEqualTo(wallets.get(index).equals(WALLET) ? 1_030 : 1_000);
+    }
+    assertThat(findCalls(ListPendingCredits.class).map(Call::shard))
+        .containsExactlyInAnyOrder(0, 1, 2);
+  }
+
+  @Test
+  void executeDebit_shardHoldsNoCreditForTheWallet_doesNotFlushIt() {
+    emptyShard = 1;
+    awaitResult(ledger.executeDebit(new Withdraw(WALLET, 1_020, "reference")));
+    assertThat(findCalls(FlushOutbox.class).map(Call::shard)).containsOnly(0, 2);
   }
 
   @Test
@@ -228,11 +265,19 @@ class LedgerClientTest {
   }
 
   private Object answerQuery(int shard, Query<?> query) {
-    if (query instanceof ReadPendingCredits) {
-      return new PendingCredits(
+    if (query instanceof ListPendingCredits list) {
+      int[] indexes =
+          IntStream.range(0, list.wallets().length)
+              .filter(index -> list.wallets()[index] == WALLET.value() && shard != emptyShard)
+              .toArray();
+      return new ListPendingCredits.Result(
           shard,
-          List.of(new PendingCredits.Credit(1, 500), new PendingCredits.Credit(2, 10L * shard)),
-          oldestSequence);
+          new long[] {oldestSequence},
+          indexes,
+          Collections.nCopies(
+              indexes.length,
+              List.of(
+                  new PendingCredits.Credit(1, 500), new PendingCredits.Credit(2, 10L * shard))));
     } else if (query instanceof ReadWallet) {
       require(
           shard == 0 || findCalls(CreateWallet.class).anyMatch(call -> call.shard() == shard),

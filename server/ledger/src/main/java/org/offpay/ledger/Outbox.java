@@ -120,6 +120,14 @@ final class Outbox {
     }
   }
 
+  boolean hasCredits(long wallet) {
+    TransferBatch oldest = getOldestSealed();
+    return openCredits.containsKey(wallet)
+        || (oldest != null
+            && (Arrays.binarySearch(oldest.payees(), wallet) >= 0
+                || unsentBatches.containsKey(wallet)));
+  }
+
   List<PendingCredits.Credit> listCredits(WalletId wallet) {
     List<PendingCredits.Credit> credits = new ArrayList<>();
     for (TimedBatch timed : sealed) {

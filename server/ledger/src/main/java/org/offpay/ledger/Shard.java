@@ -60,6 +60,7 @@ import org.offpay.ledger.api.query.ListAllowances;
 import org.offpay.ledger.api.query.ListDeclines;
 import org.offpay.ledger.api.query.ListDevices;
 import org.offpay.ledger.api.query.ListEvidence;
+import org.offpay.ledger.api.query.ListPendingCredits;
 import org.offpay.ledger.api.query.PendingCredits;
 import org.offpay.ledger.api.query.ReadConfirmedTime;
 import org.offpay.ledger.api.query.ReadEntryFormat;
@@ -94,7 +95,7 @@ final class Shard {
   final ClaimRows claims;
   final RequestHandlers handlers = new RequestHandlers();
 
-  private final int number;
+  final int number;
   private final RowStore rows;
   final ShardClock clock;
   final WalletRequests requests;
@@ -345,6 +346,7 @@ final class Shard {
         command -> requests.refuse(command, command.wallet(), command.authorization()));
     handlers.add(ReadWallet.class, this::readWallet);
     handlers.add(ReadPendingCredits.class, query -> transfers.readPendingCredits(query.wallet()));
+    handlers.add(ListPendingCredits.class, transfers::listPendingCredits);
     handlers.add(ListAllowances.class, allowances::list);
     handlers.add(
         ReadSyncState.class,

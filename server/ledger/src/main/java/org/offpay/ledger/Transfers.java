@@ -2,6 +2,7 @@ package org.offpay.ledger;
 
 import static org.offpay.ledger.RecordTable.PREFETCH_COUNT;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -12,6 +13,7 @@ import org.offpay.ledger.api.Limits;
 import org.offpay.ledger.api.TransferBatch;
 import org.offpay.ledger.api.command.AcknowledgeTransfer;
 import org.offpay.ledger.api.command.SealOutbox;
+import org.offpay.ledger.api.query.ListPendingCredits;
 import org.offpay.ledger.api.query.PendingCredits;
 import org.offpay.protocol.WalletId;
 
@@ -87,6 +89,23 @@ final class Transfers {
     Outbox outbox = outboxes.get(wallet.shard());
     return new PendingCredits(
         shard, outbox.listCredits(wallet), outbox.getStatus().acknowledgedSequence() + 1);
+  }
+
+  ListPendingCredits.Result listPendingCredits(ListPendingCredits query) {
+    IntArrayList walletIndexes = new IntArrayList();
+    List<List<PendingCredits.Credit>> credits = new ArrayList<>();
+    for (int index = 0; index < query.wallets().length; index++) {
+      long wallet = query.wallets()[index];
+      if (canReach(wallet) && outboxes.get(WalletId.getShard(wallet)).hasCredits(wallet)) {
+        walletIndexes.add(index);
+        credits.add(outboxes.get(WalletId.getShard(wallet)).listCredits(new WalletId(wallet)));
+      }
+    }
+    long[] oldestSequences = new long[outboxes.size()];
+    Arrays.setAll(
+        oldestSequences, index -> outboxes.get(index).getStatus().acknowledgedSequence() + 1);
+    return new ListPendingCredits.Result(
+        shard, oldestSequences, walletIndexes.toIntArray(), credits);
   }
 
   Done raiseShardCount(int shardCount) {

@@ -18,9 +18,9 @@ import org.offpay.ledger.api.WalletStatus;
 import org.offpay.ledger.api.command.IssueAllowance;
 import org.offpay.ledger.api.feed.FeedPage;
 import org.offpay.ledger.api.query.ListDeniedAllowances;
+import org.offpay.ledger.api.query.ListPendingCredits;
 import org.offpay.ledger.api.query.PendingCredits;
 import org.offpay.ledger.api.query.ReadEntryFormat;
-import org.offpay.ledger.api.query.ReadPendingCredits;
 import org.offpay.ledger.api.query.ReadShard;
 import org.offpay.ledger.api.query.ReadSyncState;
 import org.offpay.ledger.api.query.ReadWallet;
@@ -96,9 +96,12 @@ record LoopbackNode(WalletKey walletKey) implements ShardHandler {
   }
 
   private Object answerQuery(int shard, ShardRequest<?> request) {
-    if (request instanceof ReadPendingCredits) {
-      return new PendingCredits(
-          shard, Collections.nCopies(shard % 2, new PendingCredits.Credit(1, 1)), 1);
+    if (request instanceof ListPendingCredits) {
+      return new ListPendingCredits.Result(
+          shard,
+          new long[0],
+          new int[shard % 2],
+          Collections.nCopies(shard % 2, List.of(new PendingCredits.Credit(1, 1))));
     }
     WalletProfile profile =
         new WalletProfile("warm-up", "warm-up", walletKey.toBytes(), 1, WalletStatus.ACTIVE);

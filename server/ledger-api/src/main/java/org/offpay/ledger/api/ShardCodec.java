@@ -79,6 +79,7 @@ import org.offpay.ledger.api.query.ListExcludedWalletIds;
 import org.offpay.ledger.api.query.ListFeedConsumers;
 import org.offpay.ledger.api.query.ListOpenWrites;
 import org.offpay.ledger.api.query.ListPayments;
+import org.offpay.ledger.api.query.ListPendingCredits;
 import org.offpay.ledger.api.query.ListRestoreClaims;
 import org.offpay.ledger.api.query.ReadConfirmedTime;
 import org.offpay.ledger.api.query.ReadEntryFormat;
@@ -222,7 +223,8 @@ public final class ShardCodec {
           ReadWalletReferences.class,
           getAttributedType(),
           ListAccountEvents.class,
-          ReadSnapshotFunds.class);
+          ReadSnapshotFunds.class,
+          ListPendingCredits.class);
 
   private static final ClassValue<Class<?>> RESULT_TYPES =
       new ClassValue<>() {

@@ -4,8 +4,10 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -30,6 +32,7 @@ final class Dispatcher {
   private final AtomicBoolean isDispatchRequested = new AtomicBoolean();
   private final AtomicInteger holdCount = new AtomicInteger();
   private final AtomicInteger copyCount = new AtomicInteger();
+  private final Queue<Runnable> preparations = new ConcurrentLinkedQueue<>();
   private boolean isCheckScheduled;
   private boolean isRetryScheduled;
 
@@ -80,13 +83,30 @@ final class Dispatcher {
     }
   }
 
+  /** See {@link ShardClient#runBeforeDispatch}. Thread-safe. */
+  void addPreparation(Runnable task) {
+    preparations.add(task);
+  }
+
+  /** Thread-safe. */
+  void runPreparations() {
+    for (Runnable task; (task = preparations.poll()) != null; ) {
+      task.run();
+    }
+  }
+
   private void dispatch() {
     long delayNanos = pacer.getDelayNanos(getNowNanos());
     if (delayNanos > 0 || (holdCount.get() > 0 && pacer.allowsHold(getNowNanos()))) {
       scheduler.scheduleTask(this::dispatch, delayNanos > 0 ? delayNanos : HOLD_POLL_NANOS);
       return;
     }
+    // Before the flag is cleared, so that their calls request no further dispatch.
+    runPreparations();
     isDispatchRequested.set(false);
+    if (!preparations.isEmpty()) {
+      requestDispatch();
+    }
     pacer.recordDispatch(getNowNanos(), referenceClock.getNowNanos(), sendQueuedWork());
     scheduleCheck();
     if (pacer.isAligned()) {
@@ -110,6 +130,7 @@ final class Dispatcher {
       requestCount += route.getQueue(TrafficClass.PROBES).sendOperations();
       requestCount += route.getQueue(TrafficClass.REQUESTS).sendOperations();
       requestCount += route.getQueue(TrafficClass.BALANCES).sendOperations();
+      requestCount += route.getQueue(TrafficClass.TRANSIT).sendOperations();
       paymentCount += route.getQueue(TrafficClass.PAYMENTS).sendOperations();
       if (paymentCount + requestCount > previousCount) {
         leaderIds.add(route.getLeader().getTargetId());

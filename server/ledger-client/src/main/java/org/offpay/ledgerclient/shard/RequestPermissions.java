@@ -43,6 +43,7 @@ import org.offpay.ledger.api.query.ListAllowances;
 import org.offpay.ledger.api.query.ListDeclines;
 import org.offpay.ledger.api.query.ListDeniedAllowances;
 import org.offpay.ledger.api.query.ListPayments;
+import org.offpay.ledger.api.query.ListPendingCredits;
 import org.offpay.ledger.api.query.ListRestoreClaims;
 import org.offpay.ledger.api.query.Query;
 import org.offpay.ledger.api.query.ReadConfirmedTime;
@@ -91,6 +92,7 @@ final class RequestPermissions {
           ListRestoreClaims.class,
           ReadEntryFormat.class,
           ReadNames.class,
+          ListPendingCredits.class,
           ReadPendingCredits.class,
           ReadShard.class,
           ReadSyncState.class,

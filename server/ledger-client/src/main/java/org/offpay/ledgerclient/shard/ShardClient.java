@@ -17,6 +17,7 @@ import org.offpay.ledger.api.Cbor;
 import org.offpay.ledger.api.Decision;
 import org.offpay.ledger.api.ShardCodec;
 import org.offpay.ledger.api.ShardRequest;
+import org.offpay.ledger.api.query.ListPendingCredits;
 import org.offpay.ledger.api.query.ReadEntryFormat;
 import org.offpay.protocol.BankId;
 import org.offpay.transport.NodeCaller;
@@ -108,6 +109,17 @@ public final class ShardClient implements AutoCloseable {
   /** Returns the timers of this client's stages, to which its process adds the others. */
   public StageTimers getStageTimers() {
     return dispatcher.getStageTimers();
+  }
+
+  /** Runs {@code task} on the scheduler just before the next dispatch, which sends its calls. */
+  public void runBeforeDispatch(Runnable task) {
+    dispatcher.addPreparation(task);
+    // After a close, the scheduler may have stopped. The task's calls then fail at once.
+    if (isClosed) {
+      dispatcher.runPreparations();
+    } else {
+      dispatcher.requestDispatch();
+    }
   }
 
   public Topology getTopology() {
@@ -218,7 +230,7 @@ public final class ShardClient implements AutoCloseable {
     }
     return submitOperation(
         shard,
-        request instanceof ReadEntryFormat ? TrafficClass.PROBES : TrafficClass.REQUESTS,
+        selectTrafficClass(request),
         createOperation(
             ShardCodec.encodeRequest(request),
             /* isReplay= */ false,
@@ -291,6 +303,13 @@ public final class ShardClient implements AutoCloseable {
     return operation.result();
   }
 
+  private static TrafficClass selectTrafficClass(ShardRequest<?> request) {
+    if (request instanceof ListPendingCredits) {
+      return TrafficClass.TRANSIT;
+    }
+    return request instanceof ReadEntryFormat ? TrafficClass.PROBES : TrafficClass.REQUESTS;
+  }
+
   private static long[] readDecisions(ByteBuffer answer, int paymentCount) {
     long[] decisions = new long[paymentCount];
     for (int index = 0; index < paymentCount; index++) {
@@ -307,6 +326,7 @@ public final class ShardClient implements AutoCloseable {
   @Override
   public synchronized void close() {
     isClosed = true;
+    dispatcher.runPreparations();
     scheduler.execute(
         () ->
             routes.values().stream()

@@ -11,13 +11,15 @@ enum TrafficClass {
       1_536 * Decision.PAYMENT_LENGTH,
       8 << 20,
       200),
-  /** A balance read queries every shard, so its queries share calls. */
+  /** The reads of wallets on their home shard, which share calls. */
   BALANCES(
       BalanceMessages.MAX_BATCH_QUERIES * Long.BYTES,
       256 << 10,
       2 << 20,
       ShardClient.DEFAULT_TIMEOUT_MILLIS),
 
+  /** The credits in transit of all wallets that one dispatch reads. */
+  TRANSIT(0, 256 << 10, 2 << 20, ShardClient.DEFAULT_TIMEOUT_MILLIS),
   /** A request may wait for a scan or for another shard, so its target is its default timeout. */
   REQUESTS(0, 256 << 10, 2 << 20, ShardClient.DEFAULT_TIMEOUT_MILLIS),
   /** A probe that waited behind slow requests would make its shard seem unreachable. */

@@ -16,7 +16,7 @@ import org.offpay.ledger.api.ShardRequest;
 import org.offpay.ledger.api.command.CutSnapshot;
 import org.offpay.ledger.api.command.RegisterWallet;
 import org.offpay.ledger.api.command.SealOutbox;
-import org.offpay.ledger.api.query.ReadPendingCredits;
+import org.offpay.ledger.api.query.ListPendingCredits;
 import org.offpay.ledger.api.query.ReadSnapshotSummary;
 import org.offpay.ledger.api.query.ReadSyncState;
 import org.offpay.ledger.api.query.ReadWallet;
@@ -65,7 +65,7 @@ record SyntheticTraffic(ShardReplica leader, OnlineKeys keys, SigningKey payerKe
     return Stream.of(
         new ReadSyncState(wallet, new byte[Limits.PUBLIC_KEY_LENGTH]),
         new ReadWallet(wallet),
-        new ReadPendingCredits(wallet),
+        new ListPendingCredits(new long[] {wallet.value()}),
         new ScanStatement(wallet, 0, Long.MAX_VALUE, 0, Long.MAX_VALUE, null, null, false, 4));
   }
 

@@ -27,6 +27,7 @@ public sealed interface Query<R> extends ShardRequest<R>
         ReadConfirmedTime,
         ReadExpiry,
         ReadPendingCredits,
+        ListPendingCredits,
         ListAllowances,
         FindRegistration,
         CheckNoEarlyWrites,
