@@ -1,12 +1,12 @@
 package org.offpay.banking;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.offpay.api.history.Cursor;
 import org.offpay.api.history.EventPage;
@@ -25,6 +25,9 @@ import org.offpay.transport.Futures;
 /** Reads statements, which merge one wallet's records from the archives of all shards. */
 public final class Statements {
   private static final int MAX_WALLET_PAGE_SIZE = 1_000;
+
+  /** Covers the chance variation of a small share. */
+  private static final int MIN_SHARE = 16;
 
   private final BankContext bank;
   private final WalletService wallets;
@@ -97,14 +100,12 @@ public final class Statements {
     return scanShards(wallet, query, shardCount)
         .thenComposeAsync(
             answers -> {
-              List<ScanStatement.Result> scans = new ArrayList<>();
-              List<Integer> unavailableShards = new ArrayList<>();
-              for (int shard = 0; shard < answers.size(); shard++) {
-                scans.add(answers.get(shard).orElse(createEmptyScan(query, shard)));
-                if (answers.get(shard).isEmpty()) {
-                  unavailableShards.add(shard);
-                }
-              }
+              List<ScanStatement.Result> scans = listScans(query, answers);
+              List<Integer> unavailableShards =
+                  IntStream.range(0, shardCount)
+                      .filter(shard -> answers.get(shard).isEmpty())
+                      .boxed()
+                      .toList();
               EventPage merged = mergeScans(query, scans);
               boolean isTruncated =
                   reachesDeletedRecords(query, scans)
@@ -123,11 +124,61 @@ public final class Statements {
             bank.workers());
   }
 
+  /**
+   * Asks each shard for about twice its share of the page, and again for a whole page only if the
+   * merge needs more. A hot payee's page then reads twice its records, whatever the shard count.
+   */
   private CompletableFuture<List<Optional<ScanStatement.Result>>> scanShards(
       WalletId wallet, StatementQuery query, int shardCount) {
-    IntFunction<CompletableFuture<Optional<ScanStatement.Result>>> scanShard =
-        shard -> bank.readShard(shard, createScan(wallet, query, shard), query.consistency());
-    return Futures.collectResults(IntStream.range(0, shardCount).mapToObj(scanShard).toList());
+    StatementQuery share =
+        query.withLimit(Math.min(query.limit(), MIN_SHARE + 2 * query.limit() / shardCount));
+    IntFunction<StatementQuery> firstQuery = shard -> shard == wallet.shard() ? query : share;
+    return mapShards(shardCount, shard -> scanShard(wallet, firstQuery.apply(shard), shard))
+        .thenCompose(
+            scans -> {
+              IntPredicate isCut =
+                  shard ->
+                      firstQuery.apply(shard).limit() < query.limit()
+                          && scans.get(shard).filter(scan -> isFull(scan, share)).isPresent();
+              return IntStream.range(0, shardCount).anyMatch(isCut)
+                  ? CompletableFuture.supplyAsync(() -> isPageShort(query, scans), bank.workers())
+                      .thenCompose(
+                          isShort ->
+                              mapShards(
+                                  shardCount,
+                                  shard ->
+                                      isShort && isCut.test(shard)
+                                          ? scanShard(wallet, query, shard)
+                                          : CompletableFuture.completedFuture(scans.get(shard))))
+                  : CompletableFuture.completedFuture(scans);
+            });
+  }
+
+  private CompletableFuture<Optional<ScanStatement.Result>> scanShard(
+      WalletId wallet, StatementQuery query, int shard) {
+    return bank.readShard(shard, createScan(wallet, query, shard), query.consistency());
+  }
+
+  private static <R> CompletableFuture<List<R>> mapShards(
+      int shardCount, IntFunction<CompletableFuture<R>> operation) {
+    return Futures.collectResults(IntStream.range(0, shardCount).mapToObj(operation).toList());
+  }
+
+  private static boolean isFull(ScanStatement.Result scan, StatementQuery query) {
+    return scan.page().records().size() == query.limit();
+  }
+
+  private static boolean isPageShort(
+      StatementQuery query, List<Optional<ScanStatement.Result>> answers) {
+    EventPage merged = mergeScans(query, listScans(query, answers));
+    return merged.hasMore() && merged.events().size() < query.limit();
+  }
+
+  private static List<ScanStatement.Result> listScans(
+      StatementQuery query, List<Optional<ScanStatement.Result>> answers) {
+    return IntStream.range(0, answers.size())
+        .mapToObj(shard -> answers.get(shard).orElseGet(() -> createEmptyScan(query, shard)))
+        .toList();
   }
 
   /** Stands in for an unreachable shard, and leaves its component of the cursor unchanged. */

@@ -314,8 +314,11 @@ public final class Ledger {
             .toList());
   }
 
+  /** A wallet pays only on its home shard, so elsewhere its posting list has all of its records. */
   private long getFirstPostedSerial(WalletId wallet) {
-    return callLocked(() -> shard.feed.getFirstPostedSerial(wallet));
+    return wallet.shard() != shard.number
+        ? 0
+        : callLocked(() -> shard.feed.getFirstPostedSerial(wallet));
   }
 
   private ArchiveQueries openArchive() {

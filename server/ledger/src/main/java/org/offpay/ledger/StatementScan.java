@@ -111,6 +111,8 @@ final class StatementScan {
     }
     if (fromIndex < deviceFromIndex) {
       listPostings(wallet, fromIndex, deviceFromIndex, count).forEach(collector);
+    }
+    if (fromIndex < deviceFromIndex && firstPostedSerial > 0) {
       archive.visitSerials(
           wallet,
           0,

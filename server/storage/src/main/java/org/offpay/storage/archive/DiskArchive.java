@@ -191,7 +191,7 @@ public final class DiskArchive implements Archive {
           });
     }
     for (int index = generations.size() - 1; index >= 0 && page.size() < limit; index--) {
-      generations.get(index).visitPositions(wallet, fromPosition, collector);
+      generations.get(index).visitPositions(wallet, fromPosition, limit, collector);
     }
     return page.toLongArray();
   }

@@ -1,5 +1,6 @@
 package org.offpay.storage.archive;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
 import org.offpay.storage.engine.SortedFileWriter;
@@ -9,10 +10,14 @@ final class PostingGeneration {
   /** Bounds what a statement page has to decode for a hot payee. */
   private static final int MAX_POSITIONS_PER_ROW = 1024;
 
+  /** A step along a chain misses the CPU's cache, and costs as much as scanning this many. */
+  private static final int SCANNED_ENTRIES_PER_STEP = 256;
+
   private static final int WALLET = 0;
   private static final int POSITION = 1;
 
   private final EntryColumns entries;
+  private final WalletChains chains = new WalletChains();
 
   PostingGeneration(int maxEntryCount) {
     entries = new EntryColumns(POSITION + 1, maxEntryCount);
@@ -36,18 +41,30 @@ final class PostingGeneration {
     return entries.getCount();
   }
 
-  /**
-   * Scans linearly from {@code fromPosition}: an index would cost the apply thread cache misses.
-   */
-  void visitPositions(long wallet, long fromPosition, LongConsumer consumer) {
+  /** Visits, in order, at least the first {@code limit} positions from {@code fromPosition} on. */
+  void visitPositions(long wallet, long fromPosition, int limit, LongConsumer consumer) {
     EntryColumns.Prefix prefix = entries.getPrefix();
     long[] wallets = prefix.columns()[WALLET];
     long[] positions = prefix.columns()[POSITION];
     // A transfer has two entries, so the search is for the position before the first.
     int found = Arrays.binarySearch(positions, 0, prefix.count(), fromPosition - 1);
-    for (int index = found < 0 ? ~found : found; index < prefix.count(); index++) {
-      if (wallets[index] == wallet) {
-        consumer.accept(positions[index]);
+    int fromIndex = found < 0 ? ~found : found;
+    // A chain starts at its newest entry, so a scan finds a hot payee's oldest ones sooner.
+    int maxStepCount = (prefix.count() - fromIndex) / SCANNED_ENTRIES_PER_STEP;
+    IntArrayList indexes =
+        chains.findIndexes(wallets, prefix.count(), wallet, fromIndex, maxStepCount);
+    if (indexes != null) {
+      while (!indexes.isEmpty()) {
+        consumer.accept(positions[indexes.popInt()]);
+      }
+      return;
+    }
+    long lastPosition = fromPosition - 1;
+    for (int index = fromIndex, count = 0; index < prefix.count() && count < limit; index++) {
+      if (wallets[index] == wallet && positions[index] > lastPosition) {
+        lastPosition = positions[index];
+        consumer.accept(lastPosition);
+        count++;
       }
     }
   }

@@ -1,6 +1,9 @@
 package org.offpay.storage.archive;
 
+import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.offpay.ledger.store.Archive;
 import org.offpay.storage.engine.SortedFileWriter;
 
@@ -11,6 +14,7 @@ final class SerialGeneration {
   private static final int POSITION = 2;
 
   private final EntryColumns entries;
+  private final WalletChains chains = new WalletChains();
 
   /**
    * Only copies are looked up, so readers fill the table on demand and the apply thread never pays
@@ -92,8 +96,11 @@ final class SerialGeneration {
     EntryColumns.Prefix prefix = entries.getPrefix();
     long[] payers = prefix.columns()[PAYER];
     long[] serials = prefix.columns()[SERIAL];
-    for (int index = 0; index < prefix.count(); index++) {
-      if (payers[index] == payer && serials[index] >= fromSerial && serials[index] < toSerial) {
+    IntArrayList indexes =
+        requireNonNull(chains.findIndexes(payers, prefix.count(), payer, 0, Integer.MAX_VALUE));
+    while (!indexes.isEmpty()) {
+      int index = indexes.popInt();
+      if (serials[index] >= fromSerial && serials[index] < toSerial) {
         visitor.visitEntry(serials[index], prefix.columns()[POSITION][index]);
       }
     }
