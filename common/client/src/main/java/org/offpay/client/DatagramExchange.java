@@ -160,10 +160,8 @@ public final class DatagramExchange {
 
   /** Returns whether a phone that has {@code need} starts with datagrams for {@code packets}. */
   public static boolean isPreferred(SyncHandler.Need need, List<byte[]> packets) {
-    // A phone that needs HTTPS anyway spends at most one round trip on datagrams.
-    boolean fitsOneWindow =
-        !packets.isEmpty() && packets.size() <= MAX_UNANSWERED_COUNT * PACKETS_PER_DATAGRAM;
-    return (need != SyncHandler.Need.UPDATES || fitsOneWindow) && fitsDatagrams(packets, null);
+    // Beside a connection that the phone needs anyway, datagrams would only add a round trip.
+    return need != SyncHandler.Need.UPDATES && fitsDatagrams(packets, null);
   }
 
   /** A balance must share the only datagram, or it could be read before another's packets. */

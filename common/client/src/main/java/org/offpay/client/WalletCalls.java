@@ -1,5 +1,7 @@
 package org.offpay.client;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.offpay.api.Endpoint;
@@ -24,6 +26,7 @@ import org.offpay.protocol.WalletId;
 import org.offpay.protocol.crypto.SigningKey;
 import org.offpay.protocol.request.HttpCall;
 import org.offpay.protocol.request.WalletAuthorization;
+import org.offpay.protocol.sync.SyncLoad;
 
 /**
  * Builds and signs one wallet's calls. {@link WalletClient} adds recovery from a wrong clock.
@@ -42,6 +45,15 @@ public record WalletCalls(BankId bankId, WalletId wallet, SigningKey key, long b
 
   public ApiCall<IssuedAllowance> issueAllowance(AllowanceRequest request, long requestSequence) {
     return signCall(startCall(PublicEndpoints.ISSUE_ALLOWANCE).build(request), requestSequence);
+  }
+
+  /** Returns {@link #issueAllowance} in the form that a sync request carries. */
+  public SyncLoad createSyncLoad(AllowanceRequest request, long requestSequence) {
+    ApiCall<IssuedAllowance> call = issueAllowance(request, requestSequence);
+    return new SyncLoad(
+        WalletAuthorization.parseHeader(requireNonNull(call.headers().get("Authorization"))),
+        WalletAuthorization.parseHint(call.headers().get(WalletAuthorization.HINT_HEADER)),
+        call.body());
   }
 
   /** Lists the unretired allowances whose serial range ends at or after {@code fromSerial}. */

@@ -11,6 +11,17 @@ import org.offpay.protocol.encoding.ByteWriter;
 
 /** The arguments of a load. Its identity is {@code reference}, or {@code terms} if that is null. */
 record LoadRequest(AllowanceRequest terms, @Nullable String reference) {
+  /** Marks a load that no caller repeats. {@link Requests#checkReference} refuses it from one. */
+  private static final String TOP_UP_REFERENCE = "\ufffd";
+
+  static LoadRequest ofTopUp(AllowanceRequest terms) {
+    return new LoadRequest(terms, TOP_UP_REFERENCE);
+  }
+
+  boolean isTopUp() {
+    return TOP_UP_REFERENCE.equals(reference);
+  }
+
   boolean isSameLoad(LoadRequest other) {
     return reference != null ? reference.equals(other.reference) : equals(other);
   }

@@ -83,6 +83,9 @@ public final class OnlineWallet {
     void storeVerdicts(List<Verdict> verdicts, Duration retryAfter);
   }
 
+  /** The calls of one exchange. The first carries its load, if any. */
+  private record Exchange(WalletSync first, WalletSync last) {}
+
   public OnlineWallet(Wallet wallet, ApiClient gateways) {
     this.wallet = wallet;
     this.device = wallet.getDevice();
@@ -184,11 +187,7 @@ public final class OnlineWallet {
     LoadRequest load = new LoadRequest(request, reference);
     Optional<IssuedAllowance> repeated = writes.tryRepeat(load, IssuedAllowance.class);
     IssuedAllowance issued = repeated.isPresent() ? repeated.get() : sendLoad(load, funds);
-    try {
-      uploader.completeUnloads();
-    } catch (IOException | ApiException ignored) {
-      // The load is complete, and the next synchronization uploads what it replaced.
-    }
+    uploadUnloads();
     return reportResult(
         load,
         new WriteResult<>(issued.signedAllowance().allowance(), repeated.isPresent()),
@@ -281,9 +280,29 @@ public final class OnlineWallet {
 
   /** As {@link #synchronize()}, and also uploads the packets of {@code carrier}. */
   public SyncResult synchronize(PacketCarrier carrier) throws IOException {
+    return synchronize(carrier, null);
+  }
+
+  /**
+   * As {@link #synchronize(PacketCarrier)}, and loads {@code topUp} in the same exchange. {@link
+   * SyncResult#resumedWrite} has the outcome. A top-up that a failure interrupts is finished by the
+   * next synchronization, and while that or any other write is unanswered, {@code topUp} is
+   * ignored.
+   */
+  public SyncResult synchronize(PacketCarrier carrier, @Nullable AllowanceRequest topUp)
+      throws IOException {
     device.updateStore(new RestoreGuard(device)::stopSpendingIfRestored);
+    if (topUp != null) {
+      requirePermission(!wallet.findAddedDevice().isPresent(), "load money");
+      if (!device.store().runTransaction(Schema.BANK_INFO::find).isPresent()) {
+        refreshBankInfo();
+      }
+      writes.storeTopUp(wallet.getId(), topUp);
+    }
+    BankWrite load = writes.findSendableTopUp().orElse(null);
     List<PaymentRecord> changed = new ArrayList<>();
-    WalletSync sync = exchangeEverything(carrier, changed);
+    Exchange exchange = exchangeEverything(carrier, load, changed);
+    WalletSync sync = exchange.last();
     // Before the refusal, because a claim needs no credential.
     recovery.fileClaims();
     try {
@@ -292,12 +311,24 @@ public final class OnlineWallet {
       recovery.handleRefusal(e);
       throw e;
     }
+    if (load != null && writes.hasUnansweredMerge()) {
+      readForgottenPayments();
+    }
+    IssuedAllowance issued = exchange.first().findIssuedAllowance();
+    if (load != null && issued != null) {
+      writes.finishLoad(load, issued);
+      uploadUnloads();
+    }
     UnavailableShards unavailable = new UnavailableShards();
     SyncResult.ResumedWrite resumedWrite = writes.resumeAllWrites(unavailable);
     if (resumedWrite != SyncResult.ResumedWrite.NONE
         && resumedWrite != SyncResult.ResumedWrite.POSTPONED) {
       // A load may have signed unloads, and a copy of this wallet may have used its allowance.
-      exchangeEverything(carrier, changed).requireAnswer();
+      exchangeEverything(carrier, null, changed).last().requireAnswer();
+    }
+    Balance balance = exchange.first().findBalance();
+    if (balance != null) {
+      writes.raiseSequence(balance.requestSequence());
     }
     allowances.refreshTickets();
     List<Problem> refundRefusals = recovery.repeatRefunds();
@@ -310,7 +341,14 @@ public final class OnlineWallet {
     }
     unavailable.throwIfAnyFailed();
     changed.removeIf(record -> record.awaitsVerdict() && !record.onStatement());
-    return new SyncResult(changed, resumedWrite, refundRefusals, declines.listDeclines());
+    return new SyncResult(
+        changed,
+        issued != null && resumedWrite == SyncResult.ResumedWrite.NONE
+            ? SyncResult.ResumedWrite.COMPLETED
+            : resumedWrite,
+        refundRefusals,
+        declines.listDeclines(),
+        issued != null || resumedWrite != SyncResult.ResumedWrite.COMPLETED ? balance : null);
   }
 
   /** Uploads every pending payment once, and returns those that got a verdict. */
@@ -358,6 +396,14 @@ public final class OnlineWallet {
     return client.execute(calls -> calls.getStatement(cursor, limit));
   }
 
+  private void uploadUnloads() {
+    try {
+      uploader.completeUnloads();
+    } catch (IOException | ApiException ignored) {
+      // The load is complete, and the next synchronization uploads what it replaced.
+    }
+  }
+
   private WalletSync askBank(Goal goal) throws IOException {
     WalletSync sync = new WalletSync(wallet, allowances, goal);
     sync.run(syncClient, List.of());
@@ -365,7 +411,8 @@ public final class OnlineWallet {
   }
 
   /** Repeats while a response has made new packets, as a revocation or a refused ticket does. */
-  private WalletSync exchangeEverything(PacketCarrier carrier, List<PaymentRecord> changed)
+  private Exchange exchangeEverything(
+      PacketCarrier carrier, @Nullable BankWrite load, List<PaymentRecord> changed)
       throws IOException {
     Set<ByteBuffer> sentPackets = new HashSet<>();
     List<byte[]> packets = takeUnsent(carrier.listPackets(), sentPackets);
@@ -377,9 +424,13 @@ public final class OnlineWallet {
             .store()
             .runTransaction(rows -> new TicketBooks(device, rows).mayHaveForgotten(firstPackets));
     int exchangeCount = 0;
+    WalletSync first = new WalletSync(wallet, allowances, Goal.EVERYTHING);
+    if (load != null) {
+      first.carryLoad(load);
+    }
     WalletSync sync;
     do {
-      sync = new WalletSync(wallet, allowances, Goal.EVERYTHING);
+      sync = exchangeCount == 0 ? first : new WalletSync(wallet, allowances, Goal.EVERYTHING);
       try {
         sync.run(syncClient, packets);
       } finally {
@@ -390,7 +441,7 @@ public final class OnlineWallet {
       exchangeCount++;
     } while ((!packets.isEmpty() || (needsLaterStatus && exchangeCount == 1))
         && sync.getRetryAfter().isZero());
-    return sync;
+    return new Exchange(first, sync);
   }
 
   /** Returns the own and then the carried packets that {@code sentPackets} lacks, and adds them. */

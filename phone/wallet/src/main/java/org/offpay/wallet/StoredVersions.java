@@ -74,7 +74,13 @@ record StoredVersions(Device device, StoreTransaction rows) {
   boolean requiresHttps() {
     long elapsedMillis = device.clock().millis() - Schema.HTTPS_STATUS_MILLIS.find(rows).orElse(0L);
     return Math.abs(elapsedMillis) > MAX_HTTPS_INTERVAL_MILLIS
+        || isSeller()
         || getStatementVersion() == WalletVersions.UNKNOWN;
+  }
+
+  /** A seller's statement must also show the payments whose credits are still in transit. */
+  boolean isSeller() {
+    return !Schema.ISSUED_REQUESTS.isEmpty(rows);
   }
 
   /**
@@ -98,14 +104,11 @@ record StoredVersions(Device device, StoreTransaction rows) {
 
   /**
    * The bank's version follows only releases, and money from other wallets that has reached the
-   * home shard. A device that sells, or whose own payment may have settled unknown to it, needs
-   * more.
+   * home shard. A device whose own payment may have settled unknown to it needs more.
    */
   private long getStatementVersion() {
     boolean isSufficient =
-        Schema.STATEMENT_CURSOR.find(rows).isPresent()
-            && Schema.ISSUED_REQUESTS.isEmpty(rows)
-            && !hasPaymentWithoutOutcome();
+        Schema.STATEMENT_CURSOR.find(rows).isPresent() && !hasPaymentWithoutOutcome();
     return isSufficient
         ? Schema.STATEMENT_VERSION.find(rows).orElse(WalletVersions.UNKNOWN)
         : WalletVersions.UNKNOWN;

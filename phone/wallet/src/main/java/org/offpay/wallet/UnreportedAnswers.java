@@ -27,6 +27,9 @@ record UnreportedAnswers(StoreTransaction rows) {
   }
 
   void putAnswer(BankWrite write, byte[] answerJson) {
+    if (write.operation() instanceof BankWrite.IssueAllowance load && load.request().isTopUp()) {
+      return;
+    }
     UnreportedAnswer answer = new UnreportedAnswer(write, answerJson);
     String reference = findReference(write);
     if (reference != null) {

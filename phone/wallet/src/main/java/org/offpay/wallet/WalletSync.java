@@ -16,15 +16,19 @@ import org.offpay.api.PublicEndpoints;
 import org.offpay.api.history.StatementPage;
 import org.offpay.api.wallet.Balance;
 import org.offpay.api.wallet.BankInfo;
+import org.offpay.api.wallet.IssuedAllowance;
 import org.offpay.api.wallet.SyncUpdates;
 import org.offpay.client.SyncClient;
 import org.offpay.client.SyncHandler;
+import org.offpay.client.WalletCalls;
 import org.offpay.protocol.Payment;
 import org.offpay.protocol.Verdict;
 import org.offpay.protocol.WalletKey;
 import org.offpay.protocol.sync.DatagramToken;
 import org.offpay.protocol.sync.SyncBalance;
+import org.offpay.protocol.sync.SyncExtensions;
 import org.offpay.protocol.sync.SyncHoldings;
+import org.offpay.protocol.sync.SyncLoad;
 import org.offpay.protocol.sync.SyncRefusal;
 import org.offpay.protocol.sync.SyncResponse;
 import org.offpay.protocol.sync.SyncSection;
@@ -78,6 +82,8 @@ final class WalletSync implements SyncHandler {
   private @Nullable Balance balance;
   private @Nullable ApiException refusal;
   private Duration retryAfter = Duration.ZERO;
+  private @Nullable BankWrite load;
+  private @Nullable IssuedAllowance issued;
 
   WalletSync(Wallet wallet, AllowanceRefresher allowances, Goal goal) {
     this.wallet = wallet;
@@ -97,6 +103,21 @@ final class WalletSync implements SyncHandler {
   /** Makes the first answer that a shard is unavailable the call's refusal. */
   void disableShardRetries() {
     retriesShards = false;
+  }
+
+  /** Sends the stored {@code write} with the section, and reads the balance after it. */
+  void carryLoad(BankWrite write) {
+    load = write;
+    need = Need.UPDATES;
+  }
+
+  /** Returns the answer to {@link #carryLoad}, which is not stored yet. */
+  @Nullable IssuedAllowance findIssuedAllowance() {
+    return issued;
+  }
+
+  @Nullable Balance findBalance() {
+    return balance;
   }
 
   /** Runs the call. A refusal of the section is left to {@link #requireAnswer}. */
@@ -158,17 +179,29 @@ final class WalletSync implements SyncHandler {
     if (token != null) {
       tokenKeyId = token.getKeyId();
     }
-    long bankTimeMillis =
-        device
-            .store()
-            .runTransaction(rows -> new BankClock(device.clock(), rows).getCorrectedMillis());
     return new SyncSection.Claims(
             wallet.getId(),
             WalletKey.of(device.key()),
-            bankTimeMillis + PublicEndpoints.MAX_REQUEST_LIFETIME_MILLIS / 2,
+            getBankTimeMillis() + PublicEndpoints.MAX_REQUEST_LIFETIME_MILLIS / 2,
             goal.readsStatus,
-            goal.balanceRead)
+            isLoadPending() ? BalanceRead.AVAILABLE : goal.balanceRead)
         .sign(wallet.getBankKeys().getBankId(), device.key(), token, holdings);
+  }
+
+  @Override
+  public SyncExtensions createExtensions() {
+    SyncExtensions extensions =
+        goal == Goal.EVERYTHING && readVersions(StoredVersions::isSeller)
+            ? SyncExtensions.EMPTY.with(SyncExtensions.Tag.CREDITS_IN_TRANSIT, new byte[0])
+            : SyncExtensions.EMPTY;
+    if (load == null || !isLoadPending()) {
+      return extensions;
+    }
+    SyncLoad signed =
+        new WalletCalls(
+                wallet.getBankKeys().getBankId(), wallet.getId(), device.key(), getBankTimeMillis())
+            .createSyncLoad(((BankWrite.IssueAllowance) load.operation()).terms(), load.sequence());
+    return extensions.with(SyncExtensions.Tag.LOAD, signed.encode());
   }
 
   @Override
@@ -179,6 +212,9 @@ final class WalletSync implements SyncHandler {
   @Override
   public void handleResponse(SyncResponse response, boolean isDatagram) throws IOException {
     SyncUpdates updates = SyncUpdates.decode(response.updates());
+    if (updates.load() != null && load != null) {
+      issued = updates.load();
+    }
     BankInfo bank = updates.bank();
     if (bank != null) {
       wallet.storeBankInfo(bank);
@@ -282,6 +318,10 @@ final class WalletSync implements SyncHandler {
           if (page != null) {
             return hasPage && !page.hasMore();
           }
+          // Beside new keys, the gateway has not looked for a seller's credits in transit.
+          if (goal == Goal.EVERYTHING && updates.bank() != null && stored.isSeller()) {
+            return false;
+          }
           // New keys may hold a restore epoch, and new allowances a release.
           return goal != Goal.EVERYTHING
               || (updates.bank() == null && updates.allowances() == null)
@@ -344,6 +384,16 @@ final class WalletSync implements SyncHandler {
       return true;
     }
     return reason == SyncRefusal.Reason.REQUEST_EXPIRED && ++expiryCount == 1;
+  }
+
+  private boolean isLoadPending() {
+    return load != null && issued == null;
+  }
+
+  private long getBankTimeMillis() {
+    return device
+        .store()
+        .runTransaction(rows -> new BankClock(device.clock(), rows).getCorrectedMillis());
   }
 
   private void setBankTime(long timeMillis) {

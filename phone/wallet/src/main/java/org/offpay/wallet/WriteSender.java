@@ -11,6 +11,8 @@ import java.util.function.Function;
 import org.offpay.api.ApiException;
 import org.offpay.api.ApiJson;
 import org.offpay.api.ErrorCode;
+import org.offpay.api.Validation;
+import org.offpay.api.wallet.AllowanceRequest;
 import org.offpay.api.wallet.Balance;
 import org.offpay.api.wallet.IssuedAllowance;
 import org.offpay.api.wallet.RefundId;
@@ -18,6 +20,7 @@ import org.offpay.api.wallet.RefundRequest;
 import org.offpay.api.wallet.RefundResult;
 import org.offpay.client.WalletClient;
 import org.offpay.protocol.PaymentId;
+import org.offpay.protocol.WalletId;
 import org.offpay.wallet.BankWrite.Operation;
 import org.offpay.wallet.WalletException.Code;
 import org.offpay.wallet.store.StoreTransaction;
@@ -83,6 +86,57 @@ record WriteSender(
             .runSigningTransaction(
                 rows -> storeWrite(rows, planOperation.apply(rows), bankSequence));
     return answerType.cast(sendWrite(write));
+  }
+
+  /**
+   * Stores a load for the next synchronization to carry, unless another write is unanswered.
+   *
+   * <p>The bank's balance is not known yet, so the load assumes that it suffices; a refused merge
+   * is planned again. Nor is the bank's sequence, so the load takes the time for its own. A
+   * restored store then does not reuse a sequence, which would return an old allowance as if it
+   * were new.
+   */
+  void storeTopUp(WalletId wallet, AllowanceRequest terms) {
+    Balance assumedFunds =
+        new Balance(wallet, Validation.MAX_AMOUNT, 0, false, 0, 0, /* mayUnload= */ true);
+    new RestoreGuard(device)
+        .runSigningTransaction(
+            rows ->
+                Schema.UNANSWERED_WRITE
+                    .find(rows)
+                    .orElseGet(
+                        () ->
+                            storeWrite(
+                                rows,
+                                new Unloader(device, rows)
+                                    .planLoad(LoadRequest.ofTopUp(terms), assumedFunds),
+                                new BankClock(device.clock(), rows).getCorrectedMillis())));
+  }
+
+  /** Returns the unanswered top-up, unless it needs the money of an undecided unload. */
+  Optional<BankWrite> findSendableTopUp() {
+    return findUnansweredWrite()
+        .filter(
+            write ->
+                write.operation() instanceof BankWrite.IssueAllowance load
+                    && load.request().isTopUp()
+                    && uploader.listPendingUnloads().isEmpty());
+  }
+
+  /** Stores the answer that a synchronization has brought for {@code write}. */
+  void finishLoad(BankWrite write, IssuedAllowance issued) {
+    storeAnswer(write, (BankWrite.IssueAllowance) write.operation(), issued);
+  }
+
+  /** Lets the next write follow {@code bankSequence}, which another store of this key has used. */
+  void raiseSequence(long bankSequence) {
+    device.updateStore(
+        rows -> {
+          if (!Schema.UNANSWERED_WRITE.find(rows).isPresent()
+              && Schema.REQUEST_SEQUENCE.find(rows).orElse(0L) < bankSequence) {
+            Schema.REQUEST_SEQUENCE.put(rows, bankSequence);
+          }
+        });
   }
 
   /** Records that the caller of {@code request} has its answer, and so will not repeat it. */
@@ -339,6 +393,11 @@ record WriteSender(
       uploader.completeUnloads();
     }
     R answer = client.execute(calls -> operation.createCall(calls, write.sequence()));
+    storeAnswer(write, operation, answer);
+    return answer;
+  }
+
+  private <R> void storeAnswer(BankWrite write, Operation<R> operation, R answer) {
     // A repetition does not need the tickets, which are most of a load's answer.
     Object kept =
         answer instanceof IssuedAllowance issued
@@ -350,7 +409,6 @@ record WriteSender(
           operation.storeAnswer(device, rows, answer);
           keepUnreportedAnswer(rows, write, ApiJson.write(kept));
         });
-    return answer;
   }
 
   private void finishWrite(BankWrite write, Consumer<StoreTransaction> storeAnswer) {

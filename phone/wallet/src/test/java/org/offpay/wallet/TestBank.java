@@ -66,6 +66,7 @@ import org.offpay.protocol.keys.KeyPurpose;
 import org.offpay.protocol.keys.RestoreEpoch;
 import org.offpay.protocol.keys.RootSigner;
 import org.offpay.protocol.request.WalletAuthorization;
+import org.offpay.protocol.sync.SyncLoad;
 import org.offpay.protocol.sync.SyncRequest;
 import org.offpay.protocol.sync.TokenKeys;
 import org.offpay.protocol.ticket.TicketKeys;
@@ -402,6 +403,16 @@ final class TestBank implements AutoCloseable {
               .findFirst()
               .orElseThrow(() -> new ApiException(ErrorCode.NOT_FOUND, call));
     };
+  }
+
+  /** Returns null if the load is refused. */
+  IssuedAllowance answerLoad(SyncLoad load) {
+    try {
+      return (IssuedAllowance)
+          answerSignedCall("POST allowances", null, load.authorization(), load.body());
+    } catch (ApiException e) {
+      return null;
+    }
   }
 
   private Object applyOnce(WalletAuthorization caller, byte[] body, Supplier<Object> write) {

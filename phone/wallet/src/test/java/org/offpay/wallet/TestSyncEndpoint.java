@@ -25,6 +25,7 @@ import org.offpay.protocol.WalletId;
 import org.offpay.protocol.crypto.AesGcm;
 import org.offpay.protocol.sync.DatagramToken;
 import org.offpay.protocol.sync.SyncBalance;
+import org.offpay.protocol.sync.SyncExtensions;
 import org.offpay.protocol.sync.SyncHoldings;
 import org.offpay.protocol.sync.SyncRefusal;
 import org.offpay.protocol.sync.SyncRequest;
@@ -77,7 +78,7 @@ final class TestSyncEndpoint {
         request.holdings() == null
             ? SyncUpdates.ofDenyListDate(
                 status == null ? null : bank.signDenyList().getIssuedAtMillis())
-            : readUpdates(request.holdings(), claims, status);
+            : readUpdates(request, claims, status);
     return new SyncResponse(
             bank.getInfo().version(),
             0,
@@ -137,10 +138,11 @@ final class TestSyncEndpoint {
   }
 
   private SyncUpdates readUpdates(
-      SyncHoldings holdings, SyncSection.Claims claims, SyncStatus status) {
+      SyncRequest request, SyncSection.Claims claims, SyncStatus status) {
+    SyncHoldings holdings = request.holdings();
     BankInfo info = bank.getInfo().version() == holdings.bankVersion() ? null : bank.getInfo();
     if (status == null) {
-      return new SyncUpdates(info, null, null, null, null, null, null);
+      return new SyncUpdates(info, null, null, null, null, null, null, null);
     }
     WalletVersions held = holdings.versions();
     WalletVersions current = status.versions();
@@ -150,7 +152,12 @@ final class TestSyncEndpoint {
     AllowancePage allowances =
         held.lacksAllowances(current) ? bank.listAllowances(claims.wallet()) : null;
     StatementPage statement =
-        info == null && holdings.statementLimit() > 0 && held.lacksStatement(current)
+        info == null
+                && holdings.statementLimit() > 0
+                && held.lacksStatement(
+                    request.hasExtension(SyncExtensions.Tag.CREDITS_IN_TRANSIT)
+                        ? readStatus(claims).versions()
+                        : current)
             ? bank.ledger.readStatement(
                 claims.wallet(),
                 Long.parseLong("0" + holdings.statementCursor()),
@@ -169,6 +176,7 @@ final class TestSyncEndpoint {
         identity,
         allowances,
         statement,
-        problem);
+        problem,
+        info == null && request.findLoad() != null ? bank.answerLoad(request.findLoad()) : null);
   }
 }

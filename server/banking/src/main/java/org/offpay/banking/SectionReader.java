@@ -18,6 +18,7 @@ import org.offpay.api.wallet.AllowancePage;
 import org.offpay.api.wallet.DenyListUpdate;
 import org.offpay.api.wallet.PayeeIdentity;
 import org.offpay.ledger.api.query.ReadSyncState;
+import org.offpay.ledgerclient.LedgerClient;
 import org.offpay.ledgerclient.ReadConsistency;
 import org.offpay.protocol.DenyList;
 import org.offpay.protocol.DeviceId;
@@ -36,7 +37,7 @@ import org.offpay.protocol.sync.WalletVersions;
  * signature is verified, so that it shares a dispatch with its packets, but no result is released
  * before.
  */
-public final class SectionReader {
+public class SectionReader {
   private static final HttpCall CALL = new HttpCall("POST", PublicEndpoints.SYNC_PATH, new byte[0]);
 
   private final BankOperations bank;
@@ -119,13 +120,32 @@ public final class SectionReader {
         : completedFuture(new AllowancePage(List.of(), null));
   }
 
+  /**
+   * Returns whether a payment may have reached the wallet since the phone's last page. It waits for
+   * every shard, so that no scan is started while the statement would fail anyway.
+   */
+  public CompletableFuture<Boolean> checkStatementOutdated(StatusRead read, SyncHoldings holdings) {
+    boolean hasOtherVersion = holdings.versions().lacksStatement(read.status().versions());
+    LedgerClient ledger = bank.context().ledger();
+    int shardCount = read.state().shardCount();
+    return ledger
+        .checkCreditsInTransit(wallet, shardCount)
+        .thenCompose(
+            hasCredits ->
+                hasCredits || hasOtherVersion
+                    ? completedFuture(true)
+                    // A credit that has left its outbox is on the home shard by this read.
+                    : ledger
+                        .callHomeShard(wallet, new ReadSyncState(wallet, claims.key().toBytes()))
+                        .thenApply(
+                            state ->
+                                state.transferTotal() != holdings.versions().statement()
+                                    || state.shardCount() != shardCount));
+  }
+
   /** An added device gets only its own entries. */
   public CompletableFuture<@Nullable StatementPage> readStatementUpdate(
       StatusRead read, SyncHoldings holdings) {
-    if (holdings.statementLimit() == 0
-        || !holdings.versions().lacksStatement(read.status().versions())) {
-      return completedFuture(null);
-    }
     StatementQuery query =
         StatementQuery.of(parseCursor(holdings.statementCursor()), holdings.statementLimit())
             .withDevice(read.state().device() == null ? null : DeviceId.of(claims.key()));

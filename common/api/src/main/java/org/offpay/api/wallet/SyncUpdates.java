@@ -13,6 +13,7 @@ import org.offpay.protocol.DenyList;
  * @param denyListIssuedAtMillis the date of the list whose checksum the status has, sent or not
  * @param allowances the first page
  * @param problem the cause of the response's refusal
+ * @param load the answer to the request's load, if that succeeded
  */
 public record SyncUpdates(
     @Nullable BankInfo bank,
@@ -21,12 +22,14 @@ public record SyncUpdates(
     @Nullable PayeeIdentity identity,
     @Nullable AllowancePage allowances,
     @Nullable StatementPage statement,
-    @Nullable Problem problem) {
-  private static final SyncUpdates NONE = new SyncUpdates(null, null, null, null, null, null, null);
+    @Nullable Problem problem,
+    @Nullable IssuedAllowance load) {
+  private static final SyncUpdates NONE =
+      new SyncUpdates(null, null, null, null, null, null, null, null);
 
   /** Returns the updates of a datagram, which has no forward secrecy and gets only public data. */
   public static SyncUpdates ofDenyListDate(@Nullable Long issuedAtMillis) {
-    return new SyncUpdates(null, null, issuedAtMillis, null, null, null, null);
+    return new SyncUpdates(null, null, issuedAtMillis, null, null, null, null, null);
   }
 
   public static SyncUpdates decode(byte[] encoded) throws IOException {

@@ -46,6 +46,11 @@ public record SyncRequest(
     return extensions != null && extensions.contains(tag);
   }
 
+  public @Nullable SyncLoad findLoad() {
+    byte[] encoded = extensions == null ? null : extensions.find(SyncExtensions.Tag.LOAD);
+    return encoded == null ? null : SyncLoad.decode(encoded);
+  }
+
   public static SyncRequest decode(byte[] encoded) {
     return ByteReader.parseMessage("sync request", encoded, SyncRequest::readFrom);
   }

@@ -5,6 +5,7 @@ import org.offpay.api.ErrorCode;
 import org.offpay.api.Problem;
 import org.offpay.api.history.StatementPage;
 import org.offpay.api.wallet.AllowancePage;
+import org.offpay.api.wallet.IssuedAllowance;
 import org.offpay.api.wallet.PayeeIdentity;
 import org.offpay.protocol.DenyList;
 import org.offpay.protocol.sync.SyncBalance;
@@ -23,15 +24,16 @@ record SectionAnswer(
     @Nullable PayeeIdentity identity,
     @Nullable AllowancePage allowances,
     @Nullable StatementPage statement,
+    @Nullable IssuedAllowance load,
     @Nullable Problem problem) {
   static final SectionAnswer NONE =
-      new SectionAnswer(null, null, null, null, null, null, null, null);
+      new SectionAnswer(null, null, null, null, null, null, null, null, null);
 
   static final SectionAnswer TIMEOUT =
       refuse(Problem.of(ErrorCode.UNAVAILABLE, "a shard did not answer the section in time"));
 
   static SectionAnswer refuse(Problem problem) {
-    return new SectionAnswer(null, null, null, null, null, null, null, problem);
+    return new SectionAnswer(null, null, null, null, null, null, null, null, problem);
   }
 
   @Nullable SyncRefusal createRefusal() {

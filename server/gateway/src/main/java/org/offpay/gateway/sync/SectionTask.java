@@ -3,38 +3,49 @@ package org.offpay.gateway.sync;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.offpay.api.ApiException;
 import org.offpay.api.ErrorCode;
 import org.offpay.api.history.StatementPage;
 import org.offpay.api.wallet.AllowancePage;
+import org.offpay.api.wallet.IssuedAllowance;
 import org.offpay.banking.SectionReader;
 import org.offpay.banking.SectionReader.StatusRead;
 import org.offpay.gateway.budget.ByteBudget;
 import org.offpay.gateway.budget.WorkClass;
 import org.offpay.gateway.routes.ErrorMapping;
 import org.offpay.protocol.sync.SyncBalance;
+import org.offpay.protocol.sync.SyncExtensions;
 import org.offpay.protocol.sync.SyncHoldings;
+import org.offpay.protocol.sync.SyncRequest;
 import org.offpay.transport.Futures;
 
-/** Orders the reads of one section: the status beside the packets, and the rest after them. */
+/**
+ * Orders the work of one section: the status beside the packets, then the load and the balance, and
+ * the statement last.
+ *
+ * @param isAbandoned whether the response has left without the section, or will have none. The
+ *     phone then asks again, so further work would be done twice.
+ */
 record SectionTask(
     SectionReader reader,
-    @Nullable SyncHoldings holdings,
+    SyncRequest request,
+    @Nullable LoadTask load,
     boolean mayReadStatement,
-    ByteBudget budget) {
+    ByteBudget budget,
+    BooleanSupplier isAbandoned) {
   /** The result never fails. */
   CompletableFuture<SectionAnswer> run(CompletableFuture<?> upload) {
     CompletableFuture<@Nullable StatusRead> status = Futures.captureError(reader::readStatus);
-    return upload.thenCompose(
-        unused -> {
-          CompletableFuture<@Nullable SyncBalance> balance =
-              Futures.captureError(reader::readBalance);
-          return status
-              .thenCompose(read -> balance.thenCompose(funds -> readUpdates(read, funds)))
-              .exceptionally(error -> SectionAnswer.refuse(ErrorMapping.toProblem(error)));
-        });
+    return upload
+        .thenCompose(
+            unused ->
+                isAbandoned.getAsBoolean()
+                    ? status.thenApply(read -> SectionAnswer.TIMEOUT)
+                    : readAfterPackets(status))
+        .exceptionally(error -> SectionAnswer.refuse(ErrorMapping.toProblem(error)));
   }
 
   /** Charges a page to {@code budget} while {@code read} runs, or fails without starting it. */
@@ -49,20 +60,50 @@ record SectionTask(
     return Futures.captureError(read).whenComplete((page, error) -> lease.release());
   }
 
+  private CompletableFuture<SectionAnswer> readAfterPackets(
+      CompletableFuture<@Nullable StatusRead> status) {
+    CompletableFuture<@Nullable IssuedAllowance> issue =
+        load == null ? completedFuture(null) : load.issueAllowance();
+    CompletableFuture<@Nullable SyncBalance> balance = Futures.captureError(reader::readBalance);
+    return issue.thenCompose(
+        issued ->
+            status.thenCompose(
+                read ->
+                    balance
+                        .thenCompose(funds -> includeLoad(funds, issued))
+                        .thenCompose(funds -> readUpdates(read, funds, issued))));
+  }
+
+  /** The two usually share a log entry, which a read follows. */
+  private CompletableFuture<@Nullable SyncBalance> includeLoad(
+      @Nullable SyncBalance balance, @Nullable IssuedAllowance issued) {
+    boolean precedesLoad =
+        load != null
+            && issued != null
+            && balance != null
+            && balance.requestSequence() < load.getSequence();
+    return precedesLoad ? reader.readBalance() : completedFuture(balance);
+  }
+
   private CompletableFuture<SectionAnswer> readUpdates(
-      @Nullable StatusRead read, @Nullable SyncBalance balance) {
-    if (read == null || holdings == null) {
+      @Nullable StatusRead read, @Nullable SyncBalance balance, @Nullable IssuedAllowance issued) {
+    SyncHoldings held = request.holdings();
+    if (read == null || held == null) {
       return completedFuture(
           read == null
-              ? new SectionAnswer(null, balance, null, null, null, null, null, null)
+              ? new SectionAnswer(null, balance, null, null, null, null, null, issued, null)
               : new SectionAnswer(
-                  read.status(), balance, null, read.findDenyListDate(), null, null, null, null));
+                  read.status(),
+                  balance,
+                  null,
+                  read.findDenyListDate(),
+                  null,
+                  null,
+                  null,
+                  issued,
+                  null));
     }
-    SyncHoldings held = holdings;
-    CompletableFuture<@Nullable StatementPage> statement =
-        mayReadStatement && held.versions().lacksStatement(read.status().versions())
-            ? readPage(budget, held.statementLimit(), () -> reader.readStatementUpdate(read, held))
-            : completedFuture(null);
+    CompletableFuture<@Nullable StatementPage> statement = readStatement(read, held);
     CompletableFuture<@Nullable AllowancePage> allowances = reader.readAllowanceUpdate(read, held);
     // The statement needs every shard, and its failure must not withhold the other updates.
     return allowances.thenCompose(
@@ -77,6 +118,28 @@ record SectionTask(
                         reader.findIdentityUpdate(read, held),
                         page,
                         entries,
+                        issued,
                         error == null ? null : ErrorMapping.toProblem(error))));
+  }
+
+  private CompletableFuture<@Nullable StatementPage> readStatement(
+      StatusRead read, SyncHoldings held) {
+    boolean mayBeOutdated =
+        held.versions().lacksStatement(read.status().versions())
+            || request.hasExtension(SyncExtensions.Tag.CREDITS_IN_TRANSIT);
+    if (!mayReadStatement || held.statementLimit() == 0 || !mayBeOutdated) {
+      return completedFuture(null);
+    }
+    return reader
+        .checkStatementOutdated(read, held)
+        .thenCompose(isOutdated -> isOutdated ? scanStatement(read, held) : completedFuture(null));
+  }
+
+  private CompletableFuture<@Nullable StatementPage> scanStatement(
+      StatusRead read, SyncHoldings held) {
+    return isAbandoned.getAsBoolean()
+        ? CompletableFuture.failedFuture(
+            new ApiException(ErrorCode.UNAVAILABLE, "a shard did not answer the section in time"))
+        : readPage(budget, held.statementLimit(), () -> reader.readStatementUpdate(read, held));
   }
 }

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.offpay.api.ErrorCode;
 import org.offpay.api.Problem;
@@ -63,6 +64,11 @@ public final class SyncService {
 
   private record Upload(List<UploadResult> results, long retryAfterSeconds) {
     static final Upload EMPTY = new Upload(List.of(), 0);
+
+    boolean isRefused() {
+      return retryAfterSeconds > 0
+          && results.stream().allMatch(UploadResult.Undecided.RETRY::equals);
+    }
   }
 
   public SyncService(
@@ -118,11 +124,17 @@ public final class SyncService {
     var signed = new SignatureWithHint(section.signature().toBytes(), section.hint());
     CompletableFuture<Boolean> signatureCheck = verifier.queueSignature(key, message, signed);
     SectionReader reader = new SectionReader(bank, section, signatureCheck);
+    CompletableFuture<SectionAnswer> timely = new CompletableFuture<>();
+    // Over HTTPS, a refusal of all packets is an error status, which has no section.
+    BooleanSupplier isAbandoned =
+        () -> timely.isDone() || (token == null && upload.getNow(Upload.EMPTY).isRefused());
+
     CompletableFuture<SectionAnswer> reads =
         bank.policies()
             .waitForFirstPoll()
-            .thenCompose(unused -> readSection(request, reader, upload));
-    CompletableFuture<SectionAnswer> timely = reads.copy();
+            .thenCompose(
+                unused -> readSection(request, reader, token == null, upload, isAbandoned));
+    reads.thenAccept(timely::complete);
     if (token != null) {
       limitWait(timely, DATAGRAM_TIMEOUT_MILLIS, loop);
     } else if (!request.packets().isEmpty()) {
@@ -143,12 +155,20 @@ public final class SyncService {
   }
 
   private CompletableFuture<SectionAnswer> readSection(
-      SyncRequest request, SectionReader reader, CompletableFuture<Upload> upload) {
-    // A phone that lacks a restore epoch has a statement cursor of the lost ledger.
-    return hasBankInfo()
-        ? new SectionTask(reader, request.holdings(), !lacksBankInfo(request), pipeline.getBudget())
-            .run(upload)
-        : completedFuture(SectionAnswer.refuse(BankContext.UNCONFIRMED));
+      SyncRequest request,
+      SectionReader reader,
+      boolean isHttps,
+      CompletableFuture<Upload> upload,
+      BooleanSupplier isAbandoned) {
+    if (!hasBankInfo()) {
+      return completedFuture(SectionAnswer.refuse(BankContext.UNCONFIRMED));
+    }
+    // A phone that lacks a restore epoch has a statement cursor of the lost ledger, and one that
+    // lacks the bank's terms has planned its load under others.
+    boolean isCurrent = !lacksBankInfo(request);
+    LoadTask loadTask = isHttps && isCurrent ? LoadTask.tryStart(bank, verifier, request) : null;
+    return new SectionTask(reader, request, loadTask, isCurrent, pipeline.getBudget(), isAbandoned)
+        .run(upload);
   }
 
   /** Answers a request for which the byte budget has no room. */
@@ -185,7 +205,8 @@ public final class SyncService {
                     section.identity(),
                     section.allowances(),
                     section.statement(),
-                    section.problem())
+                    section.problem(),
+                    section.load())
                 .encode();
     return new SyncResponse(
             info.map(BankInfo::version).orElse(0L),

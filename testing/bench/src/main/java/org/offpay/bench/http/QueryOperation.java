@@ -60,7 +60,7 @@ final class QueryOperation implements SyncOperation {
         tokenCount,
         holdings,
         awaitsHttpsSection ? query.signSection(null, holdings) : null,
-        SyncExtensions.EMPTY);
+        awaitsHttpsSection ? query.createExtensions() : SyncExtensions.EMPTY);
   }
 
   @Override

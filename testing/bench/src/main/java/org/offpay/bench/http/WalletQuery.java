@@ -3,6 +3,7 @@ package org.offpay.bench.http;
 import org.jspecify.annotations.Nullable;
 import org.offpay.client.SyncHandler;
 import org.offpay.protocol.sync.DatagramToken;
+import org.offpay.protocol.sync.SyncExtensions;
 import org.offpay.protocol.sync.SyncHoldings;
 import org.offpay.protocol.sync.SyncResponse;
 import org.offpay.protocol.sync.SyncSection;
@@ -18,6 +19,11 @@ public interface WalletQuery {
   @Nullable SyncHoldings createHoldings();
 
   SyncSection signSection(@Nullable DatagramToken token, @Nullable SyncHoldings holdings);
+
+  /** Returns the extensions of the request over HTTPS that has the section. */
+  default SyncExtensions createExtensions() {
+    return SyncExtensions.EMPTY;
+  }
 
   /** Stores a response, and returns whether it has answered all that its request asked. */
   boolean handleResponse(SyncResponse response, Attempt attempt);

@@ -56,7 +56,7 @@ final class PhoneHoldings {
     }
   }
 
-  /** Like a shipped seller, a phone does not know its statement's version. */
+  /** The statement's version is unknown, so that each seller gets a page that can be checked. */
   SyncHoldings createHoldings(int wallet, int statementLimit, String cursor) {
     SortedMap<Long, Integer> signingKeyIds = new TreeMap<>();
     for (int allowance = lastAllowanceByWallet[wallet];

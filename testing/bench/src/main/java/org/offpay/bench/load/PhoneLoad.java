@@ -6,6 +6,7 @@ import static org.offpay.bench.plan.PhoneTable.NONE;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.offpay.api.history.StatementPage;
 import org.offpay.api.wallet.SyncUpdates;
@@ -26,6 +27,7 @@ import org.offpay.bench.setup.AllowanceIssuer;
 import org.offpay.client.SyncHandler.Need;
 import org.offpay.protocol.sync.DatagramToken;
 import org.offpay.protocol.sync.SyncBalance;
+import org.offpay.protocol.sync.SyncExtensions;
 import org.offpay.protocol.sync.SyncHoldings;
 import org.offpay.protocol.sync.SyncRefusal;
 import org.offpay.protocol.sync.SyncResponse;
@@ -83,22 +85,21 @@ final class PhoneLoad {
         new Wait(scheduledMicros - startMicros, uploadLog.getSchedule().isMeasured(request));
     PhoneSession phone =
         UploadOperation.openSession(client, history, uploadLog, request, scheduledMicros);
-    Query query =
-        wallet == NONE
-            ? null
-            : new Query(
-                wallet,
-                phones.balanceReads()[request],
-                phones.statementReads()[request],
-                allowance != NONE,
-                wait);
-    return phone
-        .synchronize(query)
-        .thenCompose(
-            unused ->
-                allowance == NONE
-                    ? CompletableFuture.completedFuture(null)
-                    : topUp(phone, allowance, wait))
+    Function<AllowanceIssuer.@Nullable Load, CompletableFuture<Void>> synchronize =
+        load ->
+            phone.synchronize(
+                wallet == NONE
+                    ? null
+                    : new Query(
+                        wallet,
+                        phones.balanceReads()[request],
+                        phones.statementReads()[request],
+                        allowance != NONE,
+                        load,
+                        wait));
+    return (allowance == NONE
+            ? synchronize.apply(null)
+            : recordTopUp(issuer.issueAllowance(allowance, phone, synchronize), wait))
         .thenRun(() -> recordWait(wait, statistics::recordPhone));
   }
 
@@ -108,20 +109,19 @@ final class PhoneLoad {
     return client
         .openSession(null)
         .synchronize(
-            new Query(history.timedReads().getWallet(read), read, NONE, /* topsUp= */ false, wait));
+            new Query(
+                history.timedReads().getWallet(read), read, NONE, /* topsUp= */ false, null, wait));
   }
 
   /** Starts a phone that only requests an allowance. */
   CompletableFuture<?> startRequester(int allowance, long scheduledMicros) {
-    return topUp(
-        client.openSession(null),
-        allowance,
+    return recordTopUp(
+        issuer.issueAllowance(allowance, client.openSession(null)),
         new Wait(scheduledMicros - startMicros, /* isMeasured= */ true));
   }
 
-  private CompletableFuture<Void> topUp(PhoneSession phone, int allowance, Wait wait) {
-    return issuer
-        .issueAllowance(allowance, phone)
+  private CompletableFuture<Void> recordTopUp(CompletableFuture<?> issue, Wait wait) {
+    return issue
         .thenRun(() -> recordWait(wait, statistics::recordAllowance))
         .exceptionally(
             error -> {
@@ -146,19 +146,27 @@ final class PhoneLoad {
   }
 
   /**
-   * As in the shipped wallet, a top-up starts with the status and a balance, and it and a statement
+   * As in the shipped wallet, a top-up goes with the status and a balance, and it and a statement
    * need HTTPS.
    */
   private final class Query implements WalletQuery {
     private final int wallet;
     private final Wait wait;
+    private final AllowanceIssuer.@Nullable Load load;
     private int balanceRead;
     private int statementRead;
     private boolean needsFunds;
     private StatementPosition position;
     private int statementLimit = FIRST_STATEMENT_LIMIT;
 
-    Query(int wallet, int balanceRead, int statementRead, boolean topsUp, Wait wait) {
+    Query(
+        int wallet,
+        int balanceRead,
+        int statementRead,
+        boolean topsUp,
+        AllowanceIssuer.@Nullable Load load,
+        Wait wait) {
+      this.load = load;
       this.wallet = wallet;
       this.balanceRead = balanceRead;
       this.statementRead = statementRead;
@@ -199,7 +207,28 @@ final class PhoneLoad {
     }
 
     @Override
+    public SyncExtensions createExtensions() {
+      SyncExtensions extensions =
+          statementRead == NONE
+              ? SyncExtensions.EMPTY
+              : SyncExtensions.EMPTY.with(SyncExtensions.Tag.CREDITS_IN_TRANSIT, new byte[0]);
+      return load == null || load.isAnswered()
+          ? extensions
+          : extensions.with(SyncExtensions.Tag.LOAD, load.signForSynchronization().encode());
+    }
+
+    @Override
     public boolean handleResponse(SyncResponse response, Attempt attempt) {
+      SyncUpdates updates;
+      try {
+        updates = SyncUpdates.decode(response.updates());
+      } catch (IOException exception) {
+        fail("got malformed updates: " + exception.getMessage());
+        return true;
+      }
+      if (load != null && !load.isAnswered() && updates.load() != null) {
+        load.recordAnswer(updates.load(), attempt.endMicros());
+      }
       SyncBalance balance = response.balance();
       if (balance != null) {
         needsFunds = false;
@@ -213,7 +242,7 @@ final class PhoneLoad {
 
         holdings.storeVersions(response.bankVersion(), response.status());
       }
-      boolean hasPage = statementRead != NONE && storePage(response, attempt);
+      boolean hasPage = statementRead != NONE && storePage(updates.statement(), attempt);
       SyncRefusal refusal = response.refusal();
       if (refusal == null ? balanceRead != NONE || needsFunds : !isTransient(refusal.reason())) {
         fail("got no answer, and the refusal " + refusal);
@@ -235,14 +264,7 @@ final class PhoneLoad {
      * Returns whether the response had a page. The last one must hold all that preceded its
      * request.
      */
-    private boolean storePage(SyncResponse response, Attempt attempt) {
-      StatementPage page;
-      try {
-        page = SyncUpdates.decode(response.updates()).statement();
-      } catch (IOException exception) {
-        fail("got a malformed statement: " + exception.getMessage());
-        return false;
-      }
+    private boolean storePage(@Nullable StatementPage page, Attempt attempt) {
       if (page == null) {
         return false;
       }

@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -24,12 +25,16 @@ import org.offpay.admin.ServerId;
 import org.offpay.admin.provision.ClusterProvisioner;
 import org.offpay.api.bank.Registration;
 import org.offpay.api.bank.TransactionRequest;
+import org.offpay.api.history.StatementEntry;
+import org.offpay.api.history.StatementPage;
 import org.offpay.api.wallet.AllowanceRequest;
 import org.offpay.api.wallet.Consistency;
+import org.offpay.api.wallet.IssuedAllowance;
 import org.offpay.api.wallet.SyncUpdates;
 import org.offpay.client.ApiClient;
 import org.offpay.client.BankCalls;
 import org.offpay.client.PublicCalls;
+import org.offpay.client.WalletCalls;
 import org.offpay.localcluster.sample.SamplePayer;
 import org.offpay.localcluster.sample.SampleWallet;
 import org.offpay.protocol.BankId;
@@ -38,7 +43,10 @@ import org.offpay.protocol.WalletKey;
 import org.offpay.protocol.crypto.AesGcm;
 import org.offpay.protocol.crypto.SigningKey;
 import org.offpay.protocol.sync.DatagramToken;
+import org.offpay.protocol.sync.SyncExtensions;
+import org.offpay.protocol.sync.SyncExtensions.Tag;
 import org.offpay.protocol.sync.SyncHoldings;
+import org.offpay.protocol.sync.SyncLoad;
 import org.offpay.protocol.sync.SyncRefusal;
 import org.offpay.protocol.sync.SyncRequest;
 import org.offpay.protocol.sync.SyncResponse;
@@ -49,8 +57,11 @@ import org.offpay.protocol.upload.UploadResult;
 import org.offpay.sdk.OffpayPhone;
 import org.offpay.systemtests.support.LossyLink;
 import org.offpay.systemtests.support.TestCluster;
+import org.offpay.wallet.OnlineWallet;
+import org.offpay.wallet.OnlineWallet.PacketCarrier;
 import org.offpay.wallet.PaymentRecord;
 import org.offpay.wallet.PaymentState;
+import org.offpay.wallet.SyncResult;
 
 /** The sync message on both transports, against a real cluster. */
 class SyncMessageTest {
@@ -119,6 +130,90 @@ class SyncMessageTest {
       assertThat(link.getConnectionCount()).isOne();
       assertThat(buyer.getWallet().getSummary().sent().settled()).isEqualTo(3);
     }
+  }
+
+  @Test
+  void synchronize_topUp_settlesAndLoadsWithoutAnotherRequest() throws IOException {
+    OffpayPhone seller = enrolPhone(cluster.publicApi);
+    OffpayPhone buyer = enrolPhone(cluster.publicApi);
+    OnlineWallet online = buyer.getOnlineWallet();
+    online.synchronize(PacketCarrier.NONE, AllowanceRequest.of(1_000));
+    seller.acceptPayment(buyer.getWallet().payRequest(seller.getWallet().requestPayment(1_000)));
+
+    SyncResult result = online.synchronize(PacketCarrier.NONE, AllowanceRequest.of(300));
+
+    // A load in a separate call would leave no balance.
+    assertThat(result.balance().balance()).isEqualTo(DEPOSIT_AMOUNT - 1_300);
+    assertThat(result.balance().escrow()).isEqualTo(300);
+    assertThat(buyer.getWallet().getSummary().sent().settled()).isEqualTo(1_000);
+    assertThat(buyer.getWallet().getSummary().computeSpendableAmount()).isEqualTo(300);
+    assertThat(
+            online
+                .synchronize(PacketCarrier.NONE, AllowanceRequest.of(DEPOSIT_AMOUNT))
+                .resumedWrite())
+        .isEqualTo(SyncResult.ResumedWrite.REFUSED);
+    assertThat(online.getBalance(Consistency.STRONG).balance()).isEqualTo(DEPOSIT_AMOUNT - 1_300);
+  }
+
+  @Test
+  void load_forgedOrRepeatedAsASeparateCall_issuesOneAllowance() throws IOException {
+    SampleWallet wallet = cluster.createFundedWallet(1, 1_000);
+    WalletCalls calls = cluster.createCalls(wallet.id(), wallet.key());
+    SyncLoad genuine = calls.createSyncLoad(AllowanceRequest.of(100), 1);
+    byte[] otherBody = calls.createSyncLoad(AllowanceRequest.of(900), 1).body();
+    for (byte[] forged :
+        List.of(
+            new SyncLoad(genuine.authorization(), genuine.hint(), otherBody).encode(),
+            cluster
+                .createCalls(wallet.id(), SharedCluster.generateKey())
+                .createSyncLoad(AllowanceRequest.of(900), 1)
+                .encode(),
+            new byte[] {1})) {
+      assertThat(readUpdates(wallet, -1, "", Tag.LOAD, forged).load()).isNull();
+    }
+
+    IssuedAllowance issued = readUpdates(wallet, -1, "", Tag.LOAD, genuine.encode()).load();
+
+    assertThat(issued)
+        .isEqualTo(cluster.publicApi.execute(calls.issueAllowance(AllowanceRequest.of(100), 1)));
+    assertThat(cluster.readBalance(wallet)).isEqualTo(900);
+  }
+
+  @Test
+  void statement_sellerHasTheVersion_isScannedOnlyAfterAPaymentAndThenAtOnce() throws IOException {
+    SampleWallet seller = cluster.test.createWallet(1);
+    String cursor = "";
+    for (int shard = 0; shard < 3; shard++) {
+      SamplePayer payer = cluster.test.createPayer(shard);
+      long version = readStatementVersion(seller);
+      assertThat(readSales(seller, version, cursor)).isNull();
+
+      // The credit leaves the payer's shard up to a second later.
+      cluster.test.settlePayment(payer.createPayment(0, seller, 100));
+      StatementPage page = readSales(seller, version, cursor);
+
+      assertThat(page.entries()).extracting(StatementEntry::balanceChange).containsExactly(100L);
+      cursor = page.nextCursor().toString();
+      String nextCursor = cursor;
+      TestCluster.waitUntilAsserted(
+          () -> assertThat(readSales(seller, readStatementVersion(seller), nextCursor)).isNull());
+    }
+  }
+
+  @Test
+  void statement_allPaymentsOnOneOtherShard_stillFillsThePage() throws IOException {
+    SampleWallet seller = cluster.test.createWallet(1);
+    SamplePayer payer = cluster.createPayer(0, new AllowanceRequest(1_000, 100, null, null, null));
+    cluster.publicApi.execute(
+        PublicCalls.uploadPackets(
+            IntStream.range(0, 100)
+                .mapToObj(index -> payer.createPayment(index, seller, 1).packet())
+                .toList()));
+
+    TestCluster.waitUntilAsserted(
+        () ->
+            assertThat(cluster.callWallet(seller, calls -> calls.getStatement(null, 99)).entries())
+                .hasSize(99));
   }
 
   @Test
@@ -333,6 +428,30 @@ class SyncMessageTest {
         .status()
         .versions()
         .statement();
+  }
+
+  private static StatementPage readSales(SampleWallet seller, long version, String cursor)
+      throws IOException {
+    return readUpdates(seller, version, cursor, Tag.CREDITS_IN_TRANSIT, new byte[0]).statement();
+  }
+
+  private static SyncUpdates readUpdates(
+      SampleWallet wallet, long statementVersion, String cursor, Tag tag, byte[] extension)
+      throws IOException {
+    SyncHoldings holdings =
+        new SyncHoldings(
+            cluster.publicApi.execute(PublicCalls.getKeys()).version(),
+            new WalletVersions(0, 0, 0, statementVersion),
+            10,
+            cursor);
+    SyncSection section =
+        createClaims(wallet.id(), wallet.key()).sign(getBankId(), wallet.key(), null, holdings);
+    SyncResponse response =
+        sendOverHttps(
+            new SyncRequest(
+                List.of(), 0, holdings, section, SyncExtensions.EMPTY.with(tag, extension)));
+    assertThat(response.refusal()).isNull();
+    return SyncUpdates.decode(response.updates());
   }
 
   private static SyncResponse sendOverHttps(SyncRequest request) throws IOException {
