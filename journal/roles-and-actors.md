@@ -29,4 +29,4 @@ others have bodies that are compared between attempts.
 ## Not done
 
 The policy and enrolment codes have no event, so only the gateway's log has their actor. An operator can still call a node directly, without a name.
-There is no second approval, and revoking a certificate still needs the offline directory.
+

@@ -1,6 +1,7 @@
-/** @import { DaysView, Overview, PaymentView, Statement, WalletView } from "./types.js" */
+/** @import { ControlsView, DaysView, Overview, PaymentView, Statement, WalletView } from "./types.js" */
 import { fetchData, storeAccessToken } from "./api.js";
 import { renderAlert, renderBadge, renderPlaceholder, renderWarning } from "./components.js";
+import { renderControls } from "./controls.js";
 import { renderDays } from "./days.js";
 import { formatAge, formatDateTime } from "./format.js";
 import { html, nothing, render } from "./lit-html.js";
@@ -19,7 +20,7 @@ const MAX_SAVED_LOOKUP_COUNT = 20;
 let cluster;
 /**
  * Each navigation creates a new object, so that a late response does not replace a later page.
- * @type {{ id: number, startMillis: number, scrollY?: number, result?: WalletView | PaymentView | DaysView | Error } | undefined}
+ * @type {{ id: number, startMillis: number, scrollY?: number, result?: WalletView | PaymentView | DaysView | ControlsView | Error } | undefined}
  */
 let lookup;
 /**
@@ -52,7 +53,8 @@ async function openLocation(savedId) {
   saveLookup();
   const query = Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
   const saved = savedLookups.find(({ id }) => id === savedId);
-  const isLookup = "wallet" in query || "days" in query;
+  const pageName = ["days", "controls"].find((name) => name in query);
+  const isLookup = "wallet" in query || pageName !== undefined;
   lookup = saved ?? (isLookup ? { id: Math.random(), startMillis: Date.now() } : undefined);
   history.replaceState(lookup?.id, "");
   renderPage();
@@ -62,7 +64,7 @@ async function openLocation(savedId) {
   });
   const started = lookup;
   if (started && !saved) {
-    const name = "days" in query ? "days" : query.payment ? "payment" : "wallet";
+    const name = pageName ?? (query.payment ? "payment" : "wallet");
     started.result = await fetchData(name, query);
     renderPage();
   }
@@ -164,8 +166,11 @@ function renderLookup({ startMillis, result }) {
     ${renderResult(result)}`;
 }
 
-/** @param {WalletView | PaymentView | DaysView} view */
+/** @param {WalletView | PaymentView | DaysView | ControlsView} view */
 function renderResult(view) {
+  if ("controls" in view) {
+    return renderControls(view);
+  }
   if ("days" in view) {
     return renderDays(view);
   }
@@ -176,6 +181,7 @@ function renderPage() {
   render(
     html` <nav>
         <strong>offpay</strong> <a href="#">Overview</a> <a href="#days=">Business days</a>
+        <a href="#controls=">Controls</a>
         <span role="status">${renderHealth()}</span>
         <form role="search" autocomplete="off" @submit=${submitLookup}>
           <label

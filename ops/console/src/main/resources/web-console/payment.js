@@ -73,8 +73,12 @@ export function renderPaymentList(title, payments, { currency, wallet_names: nam
  * Shows the text and the actor of an entry that the bank caused.
  * @param {StatementEntry} entry
  */
-export function renderInstruction({ narrative, actor, reason }) {
-  return [narrative, actor && `By ${actor}${reason ? `: ${reason}` : ""}`]
+export function renderInstruction({ narrative, actor, reason, approver }) {
+  return [
+    narrative,
+    actor && `By ${actor}${reason ? `: ${reason}` : ""}`,
+    approver && `Approved by ${approver}`,
+  ]
     .filter(Boolean)
     .map((text) => html`<div class="note"><bdi>${text}</bdi></div>`);
 }

@@ -83,6 +83,7 @@ export interface StatementEntry {
   created_at_millis?: number;
   device_name?: string;
   narrative?: string;
+  approver?: string;
   chargeback_reference?: string;
   actor?: string;
   reason?: string;
@@ -121,6 +122,12 @@ export interface WalletView {
     public_key?: string;
     status_reason?: { time_millis: number; fraud?: string; external_reference?: string };
     funds: { balance: Amount; escrow: Amount; lower_bound: boolean };
+  };
+  settings: {
+    limit_profile: string;
+    sales_blocked: boolean;
+    closed_at_millis?: number;
+    erased_at_millis?: number;
   };
   allowances: { allowances: AllowanceUsage[]; next_serial?: number };
   statement: Statement;
@@ -182,5 +189,30 @@ export interface DaysView {
   wallet?: WalletView["wallet"];
   /** Those of the wallet in the first of the days. */
   totals: WalletTotals[];
+  gaps: string[];
+}
+
+export interface ControlsView {
+  currency: Currency;
+  controls: {
+    approval_threshold?: Amount;
+    max_deposit?: Amount;
+    profiles: {
+      name: string;
+      max_balance?: Amount;
+      max_escrow?: Amount;
+      max_payment_amount?: Amount;
+      max_daily_load?: Amount;
+    }[];
+  };
+  approvals: {
+    wallet: string;
+    external_reference: string;
+    type: string;
+    amount: Amount;
+    recipient?: string;
+    instruction: { actor: string; reason?: string };
+    requested_at_millis: number;
+  }[];
   gaps: string[];
 }

@@ -37,18 +37,27 @@ export function renderWallet(view, loadMoreEntries) {
   return html` <h1>
       <bdi>${wallet.display_name || wallet.external_reference}</bdi>
       ${renderBadge(wallet.status === "active" ? "ok" : "error", formatEnum(wallet.status))}
+      ${renderRestriction(view)}
     </h1>
     ${renderStatusReason(view)}
     <div class="figures">
       ${renderFigure("Balance", `${isLowerBound ? "≥ " : ""}${formatAmount(balance, currency)}`, isLowerBound ? "May lack credits from an unreachable shard" : "Includes every receipt")}
       ${renderFigure("Escrow", formatAmount(escrow, currency), "Unspent, or spent and not yet uploaded")}
       <section class="card" aria-label="Identity">
-        ${renderFields({ Wallet: html`<code>${wallet.wallet}</code>`, Reference: wallet.external_reference, Phone: wallet.public_key ? "Enrolled" : "Not enrolled", Takings: html`<a href="#days=id:${wallet.wallet}">By day</a>` })}
+        ${renderFields({ Wallet: html`<code>${wallet.wallet}</code>`, Reference: wallet.external_reference, Phone: wallet.public_key ? "Enrolled" : "Not enrolled", Limits: view.settings.limit_profile, Takings: html`<a href="#days=id:${wallet.wallet}">By day</a>` })}
       </section>
     </div>
     ${renderPaymentList("Rejected payments", view.rejected_payments, view)}
     ${renderAllowances(view)} ${renderStatement(view, loadMoreEntries)} ${renderDevices(view)}
     ${renderHistory(view)}`;
+}
+
+/** @param {WalletView} view */
+function renderRestriction({ settings }) {
+  if (settings.closed_at_millis !== undefined) {
+    return renderBadge("neutral", settings.erased_at_millis === undefined ? "Closed" : "Erased");
+  }
+  return settings.sales_blocked ? renderBadge("error", "Sales blocked") : nothing;
 }
 
 /** @param {WalletView} view */

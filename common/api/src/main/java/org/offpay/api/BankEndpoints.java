@@ -1,7 +1,14 @@
 package org.offpay.api;
 
 import java.util.List;
+import org.offpay.api.approval.ApprovalDecisionBatch;
+import org.offpay.api.approval.ApprovalPage;
+import org.offpay.api.approval.ApprovalResults;
+import org.offpay.api.bank.AmendmentBatch;
+import org.offpay.api.bank.AmendmentRequest;
+import org.offpay.api.bank.AmendmentResults;
 import org.offpay.api.bank.ChargebackRequest;
+import org.offpay.api.bank.ClosureRequest;
 import org.offpay.api.bank.DepositBatch;
 import org.offpay.api.bank.DepositResults;
 import org.offpay.api.bank.DevicePage;
@@ -18,13 +25,16 @@ import org.offpay.api.bank.RegisteredWallet;
 import org.offpay.api.bank.Registration;
 import org.offpay.api.bank.RegistrationBatch;
 import org.offpay.api.bank.RegistrationResults;
+import org.offpay.api.bank.SalesBlockChange;
 import org.offpay.api.bank.StatusChange;
 import org.offpay.api.bank.Transaction;
 import org.offpay.api.bank.TransactionRequest;
 import org.offpay.api.bank.TransferRequest;
 import org.offpay.api.bank.TransferRequestBatch;
 import org.offpay.api.bank.TransferResults;
+import org.offpay.api.bank.WalletClosure;
 import org.offpay.api.bank.WalletDetails;
+import org.offpay.api.bank.WalletSettings;
 import org.offpay.api.bank.WithdrawalBatch;
 import org.offpay.api.bank.WithdrawalResults;
 import org.offpay.api.claim.Claim;
@@ -131,6 +141,64 @@ public final class BankEndpoints {
           WalletDetails.class,
           "Replace or remove a wallet's key",
           Parameter.WALLET);
+
+  public static final Endpoint<AmendmentRequest, Transaction> AMEND_WALLET =
+      TABLE.addWrite(
+          "amendWallet",
+          Access.SUPPORT,
+          "POST /v1/bank/amendments",
+          AmendmentRequest.class,
+          Transaction.class,
+          "Set a wallet's name or limit profile");
+
+  public static final Endpoint<AmendmentBatch, AmendmentResults> AMEND_WALLETS =
+      TABLE.addWrite(
+          "amendWallets",
+          Access.SUPPORT,
+          "POST /v1/bank/amendment-batches",
+          AmendmentBatch.class,
+          AmendmentResults.class,
+          "Make up to 10000 amendments, each independently");
+
+  public static final Endpoint<SalesBlockChange, Transaction> CHANGE_SALES_BLOCK =
+      TABLE.addWrite(
+          "changeSalesBlock",
+          Access.FRAUD,
+          "POST /v1/bank/wallets/{wallet}/sales-block-changes",
+          SalesBlockChange.class,
+          Transaction.class,
+          "Stop or allow new sales; those already accepted still settle",
+          Parameter.WALLET);
+
+  public static final Endpoint<Void, WalletSettings> GET_WALLET_SETTINGS =
+      TABLE.addRead(
+          "getWalletSettings",
+          Access.AUDITOR,
+          "/v1/bank/wallets/{wallet}/settings",
+          WalletSettings.class,
+          "Read a wallet's limit profile, sales block, closure and erasure",
+          Parameter.WALLET);
+
+  public static final Endpoint<ClosureRequest, WalletClosure> CLOSE_WALLET =
+      TABLE.addWrite(
+          "closeWallet",
+          Access.FUNDING,
+          "POST /v1/bank/wallets/{wallet}/closures",
+          ClosureRequest.class,
+          WalletClosure.class,
+          "Close a wallet, and withdraw its balance once it has no escrow",
+          Parameter.WALLET);
+
+  public static final Endpoint<Void, WalletSettings> ERASE_WALLET =
+      TABLE.addWrite(
+          "eraseWallet",
+          Access.SUPPORT,
+          "POST /v1/bank/wallets/{wallet}/erasures",
+          Void.class,
+          WalletSettings.class,
+          "Erase the name, reference, devices and free text of a closed, empty wallet",
+          Parameter.WALLET);
+
   public static final Endpoint<DeviceRegistration, WalletDevice> ADD_DEVICE =
       TABLE.addWrite(
           "addDevice",
@@ -222,6 +290,25 @@ public final class BankEndpoints {
           ChargebackRequest.class,
           Transaction.class,
           "Return a payment to its payer; this counts as a refund of it");
+
+  public static final Endpoint<Void, ApprovalPage> LIST_APPROVALS =
+      TABLE.addRead(
+          "listApprovals",
+          Access.AUDITOR,
+          "/v1/bank/approvals",
+          ApprovalPage.class,
+          "List the transactions that wait for a second person",
+          Parameter.FROM_ID);
+
+  public static final Endpoint<ApprovalDecisionBatch, ApprovalResults> DECIDE_APPROVALS =
+      TABLE.addWrite(
+          "decideApprovals",
+          Access.FUNDING,
+          "POST /v1/bank/approval-decisions",
+          ApprovalDecisionBatch.class,
+          ApprovalResults.class,
+          "Approve or reject up to 10000 transactions, each independently");
+
   public static final Endpoint<Void, Transaction> FIND_TRANSACTION =
       TABLE.addRead(
           "findTransaction",

@@ -26,6 +26,7 @@ public enum ErrorCode {
   LIMIT_EXCEEDED(422, "The amount would exceed a cap"),
   POLICY_VIOLATION(422, "The bank's policy does not permit the request"),
   PAYMENT_NOT_ELIGIBLE(422, "The payment cannot be refunded or compensated"),
+  APPROVAL_REQUIRED(428, "The write is undecided until a second person approves it"),
   OVERLOADED(429, "The gateway is overloaded"),
   HEADERS_TOO_LARGE(431, "The request headers exceed their limit"),
   INTERNAL_ERROR(500, "The gateway failed"),

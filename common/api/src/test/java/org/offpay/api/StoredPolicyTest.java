@@ -27,6 +27,7 @@ class StoredPolicyTest {
             restored.retentionMillis(),
             null,
             true,
+            null,
             null);
 
     assertThat(restored.applyUpdate(new VersionedPolicy(3, yen)).hasConfirmedCurrency()).isFalse();

@@ -5,8 +5,17 @@ import org.jspecify.annotations.Nullable;
 import org.offpay.api.BankEndpoints;
 import org.offpay.api.Endpoint;
 import org.offpay.api.Parameter;
+import org.offpay.api.approval.ApprovalDecision;
+import org.offpay.api.approval.ApprovalDecisionBatch;
+import org.offpay.api.approval.ApprovalOutcome;
+import org.offpay.api.approval.ApprovalPage;
+import org.offpay.api.approval.ApprovalResults;
+import org.offpay.api.bank.AmendmentBatch;
+import org.offpay.api.bank.AmendmentRequest;
+import org.offpay.api.bank.AmendmentResults;
 import org.offpay.api.bank.BatchItem;
 import org.offpay.api.bank.ChargebackRequest;
+import org.offpay.api.bank.ClosureRequest;
 import org.offpay.api.bank.DepositBatch;
 import org.offpay.api.bank.DepositResults;
 import org.offpay.api.bank.DevicePage;
@@ -25,13 +34,16 @@ import org.offpay.api.bank.RegisteredWallet;
 import org.offpay.api.bank.Registration;
 import org.offpay.api.bank.RegistrationBatch;
 import org.offpay.api.bank.RegistrationResults;
+import org.offpay.api.bank.SalesBlockChange;
 import org.offpay.api.bank.StatusChange;
 import org.offpay.api.bank.Transaction;
 import org.offpay.api.bank.TransactionRequest;
 import org.offpay.api.bank.TransferRequest;
 import org.offpay.api.bank.TransferRequestBatch;
 import org.offpay.api.bank.TransferResults;
+import org.offpay.api.bank.WalletClosure;
 import org.offpay.api.bank.WalletDetails;
+import org.offpay.api.bank.WalletSettings;
 import org.offpay.api.bank.WithdrawalBatch;
 import org.offpay.api.bank.WithdrawalResults;
 import org.offpay.api.claim.Claim;
@@ -137,6 +149,44 @@ public final class BankCalls {
 
   public static ApiCall<Transaction> changeStatus(WalletId wallet, StatusChange change) {
     return startCall(BankEndpoints.CHANGE_STATUS, wallet).build(change);
+  }
+
+  public static ApiCall<Transaction> amendWallet(AmendmentRequest amendment) {
+    return CallBuilder.of(BankEndpoints.AMEND_WALLET).build(amendment);
+  }
+
+  public static ApiCall<List<BatchItem<Transaction>>> amendWallets(
+      List<AmendmentRequest> amendments) {
+    return CallBuilder.of(BankEndpoints.AMEND_WALLETS)
+        .build(new AmendmentBatch(amendments))
+        .map(AmendmentResults::items);
+  }
+
+  public static ApiCall<Transaction> changeSalesBlock(WalletId wallet, SalesBlockChange change) {
+    return startCall(BankEndpoints.CHANGE_SALES_BLOCK, wallet).build(change);
+  }
+
+  public static ApiCall<WalletSettings> getWalletSettings(WalletId wallet) {
+    return startCall(BankEndpoints.GET_WALLET_SETTINGS, wallet).build();
+  }
+
+  public static ApiCall<WalletClosure> closeWallet(WalletId wallet, ClosureRequest request) {
+    return startCall(BankEndpoints.CLOSE_WALLET, wallet).build(request);
+  }
+
+  public static ApiCall<WalletSettings> eraseWallet(WalletId wallet) {
+    return startCall(BankEndpoints.ERASE_WALLET, wallet).build();
+  }
+
+  public static ApiCall<ApprovalPage> listApprovals(@Nullable String fromId) {
+    return CallBuilder.of(BankEndpoints.LIST_APPROVALS).with(Parameter.FROM_ID, fromId).build();
+  }
+
+  public static ApiCall<List<BatchItem<ApprovalOutcome>>> decideApprovals(
+      List<ApprovalDecision> decisions) {
+    return CallBuilder.of(BankEndpoints.DECIDE_APPROVALS)
+        .build(new ApprovalDecisionBatch(decisions))
+        .map(ApprovalResults::items);
   }
 
   public static ApiCall<WalletDetails> replaceKey(WalletId wallet, KeyReplacement replacement) {

@@ -9,6 +9,7 @@ public enum OpenWriteType {
   FREEZE,
   TRANSFER,
   CHARGEBACK,
+  AMENDMENT,
   /** The withdrawal of what the bank deposited to a payer in order to pay a claim. */
   ADVANCE,
   REFUND,

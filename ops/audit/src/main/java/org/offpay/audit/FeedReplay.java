@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import org.offpay.api.Validation;
+import org.offpay.api.history.BankInstruction;
 import org.offpay.api.history.Cursor;
 import org.offpay.api.history.EventType;
 import org.offpay.api.history.LedgerEvent;
@@ -165,6 +166,11 @@ final class FeedReplay {
     if (event.position() >= openingCursor.getPosition(event.shard())) {
       applyBalanceChanges(event);
     }
+    BankInstruction instruction = event.instruction();
+    violations.checkEvent(
+        instruction == null || !instruction.actor().equals(instruction.approver()),
+        event,
+        "was approved by its own actor");
     switch (event.type()) {
       case ALLOWANCE -> allowances.applyIssue(event);
       case PAYMENT -> {
@@ -188,6 +194,12 @@ final class FeedReplay {
           KEY_CHANGE,
           DEVICE_ADDITION,
           DEVICE_REVOCATION,
+          NAME_CHANGE,
+          PROFILE_CHANGE,
+          SALES_BLOCK,
+          SALES_UNBLOCK,
+          CLOSURE,
+          ERASURE,
           DOUBLE_SPEND -> {}
     }
   }

@@ -294,7 +294,7 @@ class FeedReplayTest {
             null,
             null,
             null,
-            new BankInstruction("clerk", null, null, chargebackReference),
+            new BankInstruction("clerk", null, null, chargebackReference, null),
             null,
             null,
             null,

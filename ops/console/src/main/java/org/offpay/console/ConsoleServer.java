@@ -77,6 +77,7 @@ public final class ConsoleServer implements AutoCloseable {
 
     addDataRoute("/api/overview", request -> monitor.getOverview());
     addDataRoute("/api/wallet", request -> lookups.readWallet(getParameter(request, "wallet")));
+    addDataRoute("/api/controls", request -> lookups.readControls());
     addDataRoute("/api/days", request -> lookups.readDays(getParameter(request, "days")));
     addDataRoute(
         "/api/statement",

@@ -19,8 +19,10 @@ import org.offpay.api.ApiException;
 import org.offpay.api.Currency;
 import org.offpay.api.ErrorCode;
 import org.offpay.api.Validation;
+import org.offpay.api.approval.PendingApproval;
 import org.offpay.api.bank.DevicePage;
 import org.offpay.api.bank.WalletDetails;
+import org.offpay.api.bank.WalletSettings;
 import org.offpay.api.day.BusinessDay;
 import org.offpay.api.day.WalletTotals;
 import org.offpay.api.fraud.PaymentRole;
@@ -32,6 +34,7 @@ import org.offpay.api.history.StatementEntry;
 import org.offpay.api.history.StatementOrder;
 import org.offpay.api.history.StatementPage;
 import org.offpay.api.history.StatementQuery;
+import org.offpay.api.policy.Controls;
 import org.offpay.api.wallet.AllowancePage;
 import org.offpay.api.wallet.Consistency;
 import org.offpay.client.ApiClient;
@@ -51,6 +54,7 @@ final class Lookups {
 
   private static final Duration SEARCH_TIMEOUT = Duration.ofSeconds(30);
   private static final int MAX_NAME_COUNT = 16;
+  private static final int MAX_APPROVAL_COUNT = 500;
   private static final int MAX_SUMMED_DAY_COUNT = 7;
   private static final Pattern WALLET_ID = Pattern.compile("\\p{XDigit}{16}");
   private static final String WALLET_ADVICE =
@@ -59,6 +63,7 @@ final class Lookups {
   record WalletView(
       Currency currency,
       WalletDetails wallet,
+      WalletSettings settings,
       List<PaymentDetails> rejectedPayments,
       Map<String, String> walletNames,
       DevicePage devices,
@@ -95,6 +100,10 @@ final class Lookups {
       List<WalletTotals> totals,
       List<String> gaps) {}
 
+  /** The bank's limits, and the oldest of the transactions that wait for a second person. */
+  record ControlsView(
+      Currency currency, Controls controls, List<PendingApproval> approvals, List<String> gaps) {}
+
   private interface SessionReader<R> {
     R readData(BankSession bank) throws IOException;
   }
@@ -118,6 +127,7 @@ final class Lookups {
           return new WalletView(
               bank.getCurrency(),
               details,
+              bank.execute(BankCalls.getWalletSettings(wallet)),
               rejected,
               readNames(
                   bank,
@@ -139,6 +149,22 @@ final class Lookups {
   PaymentView readPayment(String walletText, String paymentText) throws IOException {
     return runSession(
         bank -> readPayment(bank, resolveWallet(bank, walletText).wallet(), paymentText));
+  }
+
+  ControlsView readControls() throws IOException {
+    return runSession(
+        bank -> {
+          List<PendingApproval> approvals = bank.readApprovals();
+          return new ControlsView(
+              bank.getCurrency(),
+              bank.policy().policy().getEffectiveControls(),
+              approvals.stream().limit(MAX_APPROVAL_COUNT).toList(),
+              approvals.size() > MAX_APPROVAL_COUNT
+                  ? List.of(
+                      approvals.size()
+                          + " transactions wait, which 'offpay bank approvals list' prints")
+                  : List.of());
+        });
   }
 
   /** With a wallet, also sums its latest days, as far as the search timeout allows. */

@@ -10,6 +10,8 @@ public record BankOperations(
     Enrolments enrolments,
     Transactions transactions,
     TransferService transfers,
+    ApprovalService approvals,
+    AccountService accounts,
     AllowanceService allowances,
     Payments payments,
     PaymentRefunds refunds,
@@ -33,6 +35,7 @@ public record BankOperations(
     Transactions transactions = new Transactions(context);
     PaymentRefunds refunds = new PaymentRefunds(context, payments, claims);
     TransferService transfers = new TransferService(context.ledger(), transactions, refunds);
+    AccountService accounts = new AccountService(context.ledger(), transactions);
     Compensations compensations = new Compensations(context, policies, payments);
     return new BankOperations(
         new BatchPacer(
@@ -44,6 +47,8 @@ public record BankOperations(
         new Enrolments(context, wallets, devices),
         transactions,
         transfers,
+        new ApprovalService(context, transactions, transfers),
+        accounts,
         new AllowanceService(context, policies),
         payments,
         refunds,
@@ -57,6 +62,7 @@ public record BankOperations(
         new DenyLists(context),
         compensations,
         claims,
-        new OpenWriteService(context, transactions, transfers, refunds, compensations, claims));
+        new OpenWriteService(
+            context, transactions, transfers, accounts, refunds, compensations, claims));
   }
 }

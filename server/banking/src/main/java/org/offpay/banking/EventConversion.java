@@ -97,6 +97,9 @@ record EventConversion(
           null,
           change.name());
     }
+    if (event instanceof FeedEvent.Amended change) {
+      return createEvent(EventType.valueOf(change.change().name()), null, change.value());
+    }
     if (event instanceof FeedEvent.DoubleSpent conflict) {
       return createEvent(
           EventType.DOUBLE_SPEND,
@@ -143,13 +146,14 @@ record EventConversion(
         null);
   }
 
-  private static BankInstruction describeNote(EventNote note) {
+  static BankInstruction describeNote(EventNote note) {
     String reason = note.attribution().reason();
     return new BankInstruction(
         note.attribution().actor(),
         reason.isEmpty() ? null : reason,
         note.narrative().isEmpty() ? null : note.narrative(),
-        note.chargebackReference());
+        note.chargebackReference(),
+        note.attribution().approver().isEmpty() ? null : note.attribution().approver());
   }
 
   private static RefundDetails describeRefund(RefundOrigin origin) {

@@ -3,7 +3,6 @@ package org.offpay.banking;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +25,7 @@ import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.Reply;
 import org.offpay.ledger.api.ShardCodec;
 import org.offpay.ledger.api.command.AddOpenWrite;
+import org.offpay.ledger.api.command.Amendment;
 import org.offpay.ledger.api.command.Attributed;
 import org.offpay.ledger.api.command.CloseOpenWrite;
 import org.offpay.ledger.api.command.Command;
@@ -47,30 +47,16 @@ public record OpenWriteService(
     BankContext bank,
     Transactions transactions,
     TransferService transfers,
+    AccountService accounts,
     PaymentRefunds refunds,
     Compensations compensations,
     Claims claims) {
-  public static final String FIRST_ID = new Id(0, new byte[OpenWrite.ID_LENGTH]).toString();
+  public static final String FIRST_ID = WriteId.createFirst(0).toString();
   private static final int PAGE_SIZE = 500;
-
-  private record Id(int shard, byte[] digest) {
-    private static final int SHARD_DIGITS = 4;
-
-    static Id parse(String text) {
-      return new Id(
-          HexFormat.fromHexDigits(text, 0, SHARD_DIGITS),
-          HexFormat.of().parseHex(text, SHARD_DIGITS, text.length()));
-    }
-
-    @Override
-    public String toString() {
-      return HexFormat.of().toHexDigits((short) shard) + HexFormat.of().formatHex(digest);
-    }
-  }
 
   /** Lists writes of the shard in {@code fromId}. */
   public CompletableFuture<OpenWritePage> listWrites(String fromId) {
-    Id from = Id.parse(fromId);
+    WriteId from = WriteId.parse(fromId);
     return bank.readShardCount()
         .thenCompose(
             shardCount ->
@@ -93,7 +79,7 @@ public record OpenWriteService(
                           return new OpenWritePage(
                               writes,
                               nextShard < shardCount
-                                  ? new Id(nextShard, new byte[OpenWrite.ID_LENGTH]).toString()
+                                  ? WriteId.createFirst(nextShard).toString()
                                   : null,
                               isRecovering);
                         }));
@@ -101,7 +87,7 @@ public record OpenWriteService(
 
   public CompletableFuture<OpenWriteDetails> decideWrite(
       OpenWriteDecision decision, Attribution attribution) {
-    Id id = Id.parse(decision.id());
+    WriteId id = WriteId.parse(decision.id());
     return readEntries(id, 1)
         .thenApply(
             entries ->
@@ -120,7 +106,7 @@ public record OpenWriteService(
             });
   }
 
-  private CompletableFuture<List<OpenWrite.Entry>> readEntries(Id from, int limit) {
+  private CompletableFuture<List<OpenWrite.Entry>> readEntries(WriteId from, int limit) {
     return bank.ledger()
         .checkShardExists(from.shard())
         .thenCompose(
@@ -132,7 +118,7 @@ public record OpenWriteService(
                     : completedFuture(List.of()));
   }
 
-  private CompletableFuture<OpenWriteDetails> cancelWrite(Id id, OpenWrite.Entry entry) {
+  private CompletableFuture<OpenWriteDetails> cancelWrite(WriteId id, OpenWrite.Entry entry) {
     return bank.ledger()
         .callShard(id.shard(), new CloseOpenWrite(id.digest(), true))
         .thenApply(
@@ -145,7 +131,7 @@ public record OpenWriteService(
   }
 
   private CompletableFuture<OpenWriteDetails> repeatWrite(
-      Id id, OpenWrite.Entry entry, Attribution attribution) {
+      WriteId id, OpenWrite.Entry entry, Attribution attribution) {
     OpenWrite write = entry.write();
     CompletableFuture<WalletId> wallet =
         write.walletReference() == null
@@ -163,7 +149,8 @@ public record OpenWriteService(
               boolean staysOpen =
                   wallet.isCompletedExceptionally()
                       || write.kind() == OpenWriteType.CLAIM
-                      || refusal.code() == RefusalCode.WRITE_OPEN;
+                      || refusal.code() == RefusalCode.WRITE_OPEN
+                      || refusal.code() == RefusalCode.APPROVAL_REQUIRED;
               return describeWrite(
                   id.shard(), entry, staysOpen ? State.OPEN : State.REFUSED, refusal.message());
             })
@@ -195,6 +182,9 @@ public record OpenWriteService(
       case TRANSFER, CHARGEBACK ->
           transfers.executeInstruction(
               wallet, null, Cbor.decode(write.details(), TransferInstruction.class));
+      case AMENDMENT ->
+          accounts.applyAmendment(
+              wallet, null, Cbor.decode(write.details(), Amendment.class), attribution);
       case ACTIVATION -> changeStatus(wallet, AccountStatus.ACTIVE, entry, attribution);
       case BLOCK -> changeStatus(wallet, AccountStatus.BLOCKED, entry, attribution);
       case FREEZE -> changeStatus(wallet, AccountStatus.FROZEN, entry, attribution);
@@ -284,7 +274,7 @@ public record OpenWriteService(
       int shard, OpenWrite.Entry entry, State state, String cause) {
     OpenWrite write = entry.write();
     return new OpenWriteDetails(
-        new Id(shard, write.computeId()).toString(),
+        new WriteId(shard, write.computeId()).toString(),
         write.kind(),
         findWallet(write),
         write.walletReference(),
@@ -299,7 +289,7 @@ public record OpenWriteService(
         cause);
   }
 
-  private static ApiException createNotOpen(Id id) {
+  private static ApiException createNotOpen(WriteId id) {
     return new ApiException(ErrorCode.NOT_FOUND, "write " + id + " is not open");
   }
 }

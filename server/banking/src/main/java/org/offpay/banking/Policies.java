@@ -2,12 +2,16 @@ package org.offpay.banking;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.offpay.api.ApiException;
 import org.offpay.api.ApiJson;
 import org.offpay.api.Currency;
+import org.offpay.api.policy.Controls;
 import org.offpay.api.policy.Guarantee;
 import org.offpay.api.policy.Policy;
 import org.offpay.api.policy.StoredPolicy;
@@ -21,6 +25,7 @@ import org.offpay.ledger.api.RefusalException;
 import org.offpay.ledger.api.command.PutDocument;
 import org.offpay.ledger.api.command.PutDocumentOnce;
 import org.offpay.ledger.api.query.CheckHasDeposits;
+import org.offpay.ledger.api.query.ReadExpiry;
 import org.offpay.ledger.api.query.ReadRestoreStatus;
 import org.offpay.ledger.api.query.ReadWallet;
 import org.offpay.ledgerclient.document.ClusterDocuments;
@@ -40,6 +45,9 @@ public final class Policies {
 
   /** The shard that stores the document. */
   static final int SHARD = 0;
+
+  private static final long ADOPTION_TIMEOUT_MILLIS = 4_000;
+  private static final long ADOPTION_POLL_MILLIS = 50;
 
   private final BankContext bank;
   private final DocumentWatcher<StoredPolicy> document;
@@ -239,8 +247,47 @@ public final class Policies {
         .thenCompose(done -> document.refresh())
         // A gateway that starts without shard 0 takes the policy from the other nodes.
         .thenCompose(
-            latest -> bank.ledger().getDocuments().announceVersion(document, latest.version()))
-        .thenApply(adoptions -> updated);
+            latest ->
+                bank.ledger()
+                    .getDocuments()
+                    .announceVersion(document, latest.version())
+                    .thenCompose(
+                        adoptions ->
+                            Objects.equals(current.value().controls(), latest.value().controls())
+                                ? completedFuture(null)
+                                : waitForShards(latest.version())))
+        .thenApply(unused -> updated);
+  }
+
+  /**
+   * Lets the caller's next request meet the new controls. A shard that is down adopts them when it
+   * has a leader again.
+   */
+  private CompletableFuture<Void> waitForShards(long version) {
+    long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(ADOPTION_TIMEOUT_MILLIS);
+    return CompletableFuture.allOf(
+        IntStream.range(0, bank.ledger().getTopology().getActiveShardCount())
+            .mapToObj(shard -> waitForShard(shard, version, deadlineNanos))
+            .toArray(CompletableFuture[]::new));
+  }
+
+  private CompletableFuture<Done> waitForShard(int shard, long version, long deadlineNanos) {
+    return bank.ledger()
+        .callShard(shard, new ReadExpiry(), ADOPTION_TIMEOUT_MILLIS)
+        .handle(
+            (state, error) ->
+                error != null
+                    || state.policyVersion() >= version
+                    || System.nanoTime() - deadlineNanos > 0)
+        .thenCompose(
+            isDone ->
+                isDone
+                    ? completedFuture(new Done())
+                    : CompletableFuture.runAsync(
+                            () -> {},
+                            CompletableFuture.delayedExecutor(
+                                ADOPTION_POLL_MILLIS, TimeUnit.MILLISECONDS))
+                        .thenCompose(unused -> waitForShard(shard, version, deadlineNanos)));
   }
 
   /**
@@ -317,6 +364,8 @@ public final class Policies {
     next =
         next.withExpiryMarginMillis(
             marginMillis == Allowance.DEFAULT_EXPIRY_MARGIN_MILLIS ? null : marginMillis);
+    Controls controls = (next.controls() == null ? current : next).getEffectiveControls();
+    next = next.withControls(controls.equals(Controls.NONE) ? null : controls);
     return new VersionedPolicy(requested.version(), next, requested.currencyConfirmed());
   }
 

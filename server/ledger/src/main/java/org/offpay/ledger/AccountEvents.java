@@ -64,6 +64,10 @@ record AccountEvents(RowStore rows, ShardFormat format, ShardClock clock, Feed f
             clock.getTimeMillis(), wallet, device.name(), device.revoked()));
   }
 
+  void recordAmendment(WalletId wallet, FeedEvent.Amended.Change change, String value) {
+    appendEvent(new FeedEvent.Amended(clock.getTimeMillis(), wallet, change, value));
+  }
+
   /** An overspend has its event already, as a recorded decision. */
   void recordProof(Evidence proof) {
     if (proof.outcome() == Outcome.SERIAL_CONFLICT) {

@@ -23,6 +23,12 @@ final class Accounts {
 
   // The cached status and sequence are stored plus one, so that a new record's zeros are unknown.
   private static final int STATUS_OFFSET = RecordTable.HEADER_BYTES;
+  private static final int STATUS_BITS = 2;
+  private static final int STATUS_MASK = (1 << STATUS_BITS) - 1;
+
+  /** The settings' code shares the status's byte. */
+  static final int MAX_SETTINGS_CODE = 0xFF >> STATUS_BITS;
+
   private static final int KEY_VERSION_OFFSET = 14;
   private static final int BALANCE_OFFSET = 16;
   private static final int DEPOSIT_TOTAL_OFFSET = 24;
@@ -92,7 +98,7 @@ final class Accounts {
     }
     ByteBuffer page = table.getPage(address);
     int offset = table.getOffset(address);
-    int status = page.get(offset + STATUS_OFFSET);
+    int status = page.get(offset + STATUS_OFFSET) & STATUS_MASK;
     return status == 0
         ? null
         : new WalletStanding(STATUSES.get(status - 1), page.getChar(offset + KEY_VERSION_OFFSET));
@@ -107,9 +113,33 @@ final class Accounts {
           keyVersion == standing.keyVersion() ? STATUSES.indexOf(standing.status()) + 1 : 0;
       table
           .getPage(address)
-          .put(table.getOffset(address) + STATUS_OFFSET, (byte) status)
+          .put(
+              table.getOffset(address) + STATUS_OFFSET,
+              (byte) ((readStatusByte(address) & ~STATUS_MASK) | status))
           .putChar(table.getOffset(address) + KEY_VERSION_OFFSET, keyVersion);
     }
+  }
+
+  /** Returns the code under which {@link SettingsRows} has cached the wallet's, or 0. */
+  int findSettingsCode(long wallet) {
+    int address = table.findFirst(wallet);
+    return address == NO_ADDRESS ? 0 : readStatusByte(address) >> STATUS_BITS;
+  }
+
+  /** Has no effect unless the account is resident. */
+  void cacheSettingsCode(long wallet, int code) {
+    int address = table.findFirst(wallet);
+    if (address != NO_ADDRESS) {
+      table
+          .getPage(address)
+          .put(
+              table.getOffset(address) + STATUS_OFFSET,
+              (byte) ((code << STATUS_BITS) | (readStatusByte(address) & STATUS_MASK)));
+    }
+  }
+
+  private int readStatusByte(int address) {
+    return Byte.toUnsignedInt(table.getPage(address).get(table.getOffset(address) + STATUS_OFFSET));
   }
 
   /** Returns the sequence of the wallet's latest signed write, or {@link #UNKNOWN_SEQUENCE}. */

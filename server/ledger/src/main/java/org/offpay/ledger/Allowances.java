@@ -11,6 +11,7 @@ import org.offpay.ledger.api.EntryFormat;
 import org.offpay.ledger.api.Limits;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
+import org.offpay.ledger.api.ShardControls;
 import org.offpay.ledger.api.WalletStatus;
 import org.offpay.ledger.api.command.IssueAllowance;
 import org.offpay.ledger.api.command.IssueCappedAllowance;
@@ -32,6 +33,7 @@ final class Allowances {
   private final Feed feed;
   private final LiveAllowances live;
   private final RestoreState restore;
+  private final WalletLimits limits;
   private final RowQueue releaseQueue;
   private final RowQueue retirementQueue;
 
@@ -41,7 +43,9 @@ final class Allowances {
       Wallets wallets,
       Feed feed,
       LiveAllowances live,
-      RestoreState restore) {
+      RestoreState restore,
+      WalletLimits limits) {
+    this.limits = limits;
     this.rows = rows;
     this.clock = clock;
     this.wallets = wallets;
@@ -54,6 +58,7 @@ final class Allowances {
 
   AllowanceTerms issue(WalletId wallet, IssueAllowance.Parameters request) {
     requireIssuable(wallet);
+    ShardControls.Profile profile = limits.checkLoad(wallet, request.ceiling(), this::getEscrow);
     Account previous =
         wallets.updateAccount(
             wallet,
@@ -62,6 +67,7 @@ final class Allowances {
                     .debit(request.ceiling())
                     .assignSerials(
                         restore.countSkippedSerials(account.nextSerial()) + request.serialCount()));
+    limits.recordLoad(wallet, request.ceiling(), profile);
     long firstSerial = restore.recordGap(wallet, previous.nextSerial());
     long expiresAtMillis = clock.getTimeMillis() + request.lifetimeMillis();
     long deadlineMillis = expiresAtMillis + request.graceMillis();
@@ -71,7 +77,7 @@ final class Allowances {
             request.allowanceId(),
             request.payerKey(),
             request.ceiling(),
-            request.maxPaymentAmount(),
+            Math.min(request.maxPaymentAmount(), profile.maxPayment()),
             firstSerial,
             request.serialCount(),
             expiresAtMillis,

@@ -41,8 +41,13 @@ record AnswerRow(RowStore rows, byte[] key, byte[] arguments) {
 
   /** Stores {@code reply}, then returns its result or throws its refusal. */
   <R> R storeAnswer(ShardRequest<R> request, Reply reply) {
+    return ShardCodec.decodeReply(request, writeAnswer(reply));
+  }
+
+  /** Stores {@code reply}, and returns its encoding. */
+  byte[] writeAnswer(Reply reply) {
     byte[] encoded = ShardCodec.encodeReply(reply);
     rows.put(key, Cbor.encode(new Value(arguments, encoded)));
-    return ShardCodec.decodeReply(request, encoded);
+    return encoded;
   }
 }

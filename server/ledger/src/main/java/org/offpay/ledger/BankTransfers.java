@@ -1,10 +1,13 @@
 package org.offpay.ledger;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.offpay.ledger.api.Attribution;
 import org.offpay.ledger.api.Cbor;
 import org.offpay.ledger.api.ExternalTransaction;
 import org.offpay.ledger.api.Limits;
@@ -48,9 +51,15 @@ record BankTransfers(
     return applyOnce(
         command.wallet(),
         instruction,
+        recipient,
         List.of(recipient, command.recipient().externalReference()),
+        () ->
+            WalletLimits.requireCreditable(
+                recipient,
+                instruction.amount(),
+                command.recipient().maxCredit(),
+                command.recipient().isClosed()),
         () -> {
-          requireDistinct(command.wallet(), recipient);
           FeedEvent event =
               new FeedEvent.Transferred(
                   clock.getTimeMillis(),
@@ -69,10 +78,10 @@ record BankTransfers(
     return applyOnce(
         payee,
         instruction,
+        command.getPayer(),
         List.of(command.getPayer()),
+        () -> {},
         () -> {
-          requireDistinct(payee, command.getPayer());
-          wallets.getProfile(payee);
           FeedEvent.Refunded event =
               new FeedEvent.Refunded(
                   clock.getTimeMillis(),
@@ -114,7 +123,12 @@ record BankTransfers(
    * @param recipientNames the id and the reference, by either of which a repetition may name it
    */
   private ExternalTransaction applyOnce(
-      WalletId wallet, TransferInstruction instruction, List<?> recipientNames, Runnable movement) {
+      WalletId wallet,
+      TransferInstruction instruction,
+      WalletId recipient,
+      List<?> recipientNames,
+      Runnable limitCheck,
+      Runnable movement) {
     ExternalTransaction result =
         transactions.applyOnce(
             wallet,
@@ -122,23 +136,37 @@ record BankTransfers(
             instruction.getKind(),
             instruction.amount(),
             () -> {
+              requireDistinct(wallet, recipient);
+              wallets.getStanding(wallet);
+              limitCheck.run();
+              Attribution approved =
+                  transactions
+                      .getApprovals()
+                      .requireApproval(
+                          wallet,
+                          instruction.externalReference(),
+                          instruction.getKind(),
+                          instruction.amount(),
+                          instruction.withRecipient(recipient),
+                          instruction.attribution());
               movement.run();
+              rows.put(
+                  createArgumentsKey(wallet, instruction),
+                  Cbor.encode(
+                      recipientNames.stream()
+                          .map(name -> digestArguments(instruction, name))
+                          .toList()));
+              feed.annotateLastRecord(
+                  wallet,
+                  new EventNote(
+                      requireNonNullElse(approved, instruction.attribution()),
+                      instruction.narrative(),
+                      instruction.sale() == null ? null : instruction.externalReference()));
               return clock.getTimeMillis();
             });
     if (result.repeated()) {
       requireSameArguments(wallet, instruction);
-      return result;
     }
-    rows.put(
-        createArgumentsKey(wallet, instruction),
-        Cbor.encode(
-            recipientNames.stream().map(name -> digestArguments(instruction, name)).toList()));
-    feed.annotateLastRecord(
-        wallet,
-        new EventNote(
-            instruction.attribution(),
-            instruction.narrative(),
-            instruction.sale() == null ? null : instruction.externalReference()));
     return result;
   }
 

@@ -3,19 +3,26 @@ package org.offpay.ledger;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.offpay.ledger.api.Attribution;
 import org.offpay.ledger.api.Cbor;
 import org.offpay.ledger.api.EntryFormat;
 import org.offpay.ledger.api.ExternalTransaction;
+import org.offpay.ledger.api.HeldTransaction;
 import org.offpay.ledger.api.Limits;
 import org.offpay.ledger.api.OpenWrite;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
+import org.offpay.ledger.api.Reply;
+import org.offpay.ledger.api.command.DecideApproval;
 import org.offpay.ledger.api.command.Deposit;
 import org.offpay.ledger.api.command.RecordRefusal;
 import org.offpay.ledger.api.command.SetWalletStatus;
 import org.offpay.ledger.api.command.Withdraw;
+import org.offpay.ledger.api.feed.EventNote;
 import org.offpay.ledger.api.feed.FeedEvent;
 import org.offpay.ledger.api.query.FindExternalTransaction;
+import org.offpay.ledger.api.query.ListHeldTransactions;
 import org.offpay.ledger.store.RowStore;
 import org.offpay.protocol.WalletId;
 
@@ -28,6 +35,8 @@ final class ExternalTransactions {
   private final Registrations registrations;
   private final Feed feed;
   private final OpenWrites openWrites;
+  private final WalletLimits limits;
+  private final Approvals approvals;
 
   ExternalTransactions(
       RowStore rows,
@@ -36,7 +45,10 @@ final class ExternalTransactions {
       Wallets wallets,
       Registrations registrations,
       Feed feed,
-      OpenWrites openWrites) {
+      OpenWrites openWrites,
+      WalletLimits limits) {
+    this.limits = limits;
+    approvals = new Approvals(rows, clock, limits);
     this.format = format;
     this.registrations = registrations;
     this.openWrites = openWrites;
@@ -46,7 +58,23 @@ final class ExternalTransactions {
     this.feed = feed;
   }
 
-  ExternalTransaction deposit(Deposit command) {
+  void addHandlers(RequestHandlers handlers) {
+    handlers.add(Deposit.class, command -> deposit(command, /* isControlled= */ true));
+    handlers.add(Withdraw.class, this::withdraw);
+    handlers.add(DecideApproval.class, this::decideApproval);
+    handlers.add(ListHeldTransactions.class, approvals::listHeld);
+  }
+
+  Approvals getApprovals() {
+    return approvals;
+  }
+
+  /** Pays for a sale that was validly accepted offline, so no limit and no approval applies. */
+  void coverClaim(Deposit command) {
+    deposit(command, /* isControlled= */ false);
+  }
+
+  private ExternalTransaction deposit(Deposit command, boolean isControlled) {
     WalletId wallet = command.wallet();
     long amount = command.amount();
     return applyOnce(
@@ -56,6 +84,18 @@ final class ExternalTransactions {
         amount,
         () -> {
           wallets.getStanding(wallet);
+          Attribution approved = null;
+          if (isControlled) {
+            limits.requireDepositable(wallet, amount);
+            approved =
+                approvals.requireApproval(
+                    wallet,
+                    command.externalReference(),
+                    ExternalTransaction.Kind.DEPOSIT,
+                    amount,
+                    null,
+                    feed.getAttribution());
+          }
           CappedTotal deposits = readNetDeposits();
           deposits.requireRemaining(amount, "deposits to one shard");
           deposits.add(amount);
@@ -63,11 +103,12 @@ final class ExternalTransactions {
           feed.append(
               new FeedEvent.Deposited(
                   clock.getTimeMillis(), wallet, amount, command.externalReference()));
+          recordApproval(wallet, approved);
           return clock.getTimeMillis();
         });
   }
 
-  ExternalTransaction withdraw(Withdraw command) {
+  private ExternalTransaction withdraw(Withdraw command) {
     WalletId wallet = command.wallet();
     long amount = command.amount();
     return applyOnce(
@@ -77,6 +118,14 @@ final class ExternalTransactions {
         amount,
         () -> {
           wallets.getUnfrozenProfile(wallet);
+          Attribution approved =
+              approvals.requireApproval(
+                  wallet,
+                  command.externalReference(),
+                  ExternalTransaction.Kind.WITHDRAWAL,
+                  amount,
+                  null,
+                  feed.getAttribution());
           wallets.updateAccount(wallet, account -> account.withdraw(amount));
           if (format.isAtLeast(EntryFormat.V6)) {
             CappedTotal deposits = readNetDeposits();
@@ -85,6 +134,7 @@ final class ExternalTransactions {
           feed.append(
               new FeedEvent.Withdrawn(
                   clock.getTimeMillis(), wallet, amount, command.externalReference()));
+          recordApproval(wallet, approved);
           return clock.getTimeMillis();
         });
   }
@@ -115,6 +165,7 @@ final class ExternalTransactions {
         command.amount(),
         () -> {
           openWrites.deferRefusal(write, command.refusal());
+          approvals.removeHeld(command.wallet(), command.externalReference());
           return refusal.storeAnswer(command, command.refusal()).timeMillis();
         });
   }
@@ -149,7 +200,8 @@ final class ExternalTransactions {
     if (stored == null) {
       getRefusalRow(wallet, reference, kind, amount)
           .replayAnswer(new FindExternalTransaction(wallet, reference));
-      if (amount > 0 && format.isAtLeast(EntryFormat.V5)) {
+      if ((amount > 0 || kind == ExternalTransaction.Kind.AMENDMENT)
+          && format.isAtLeast(EntryFormat.V5)) {
         registrations.replayRefusal(wallet, reference, openWrites);
       }
       ExternalTransaction applied =
@@ -157,6 +209,7 @@ final class ExternalTransactions {
               OpenWrite.ofTransaction(kind, wallet, null, reference, amount),
               () -> new ExternalTransaction(kind, amount, operation.getAsLong(), false));
       rows.put(key, Cbor.encode(applied));
+      approvals.removeHeld(wallet, reference);
       return applied;
     }
     if (stored.kind() != kind || stored.amount() != amount) {
@@ -172,6 +225,43 @@ final class ExternalTransactions {
               + stored.amount());
     }
     return new ExternalTransaction(kind, amount, stored.timeMillis(), true);
+  }
+
+  private void recordApproval(WalletId wallet, @Nullable Attribution approved) {
+    if (approved != null) {
+      feed.annotateLastRecord(wallet, new EventNote(approved, "", null));
+    }
+  }
+
+  private DecideApproval.Result decideApproval(DecideApproval command) {
+    WalletId wallet = command.wallet();
+    String reference = command.externalReference();
+    HeldTransaction held = approvals.findHeld(wallet, reference);
+    if (held == null) {
+      boolean isApplied = rows.get(createKey(wallet, reference)) != null;
+      if (!isApplied && rows.get(createRefusalKey(wallet, reference)) == null) {
+        throw new RefusalException(
+            RefusalCode.NOT_FOUND,
+            "no transaction of wallet %s with external_reference %s awaits approval"
+                .formatted(wallet, reference));
+      }
+      return new DecideApproval.Result(null, isApplied);
+    }
+    Attribution decider = command.attribution();
+    if (command.approves()) {
+      return new DecideApproval.Result(approvals.approveHeld(held, decider.actor()), false);
+    }
+    approvals.removeHeld(wallet, reference);
+    openWrites.removeWrite(
+        OpenWrite.ofTransaction(held.kind(), wallet, null, reference, held.amount()));
+    getRefusalRow(wallet, reference, held.kind(), held.amount())
+        .writeAnswer(
+            new Reply.Refusal(
+                RefusalCode.POLICY_VIOLATION,
+                decider.actor()
+                    + " has rejected this transaction"
+                    + (decider.reason().isEmpty() ? "" : ": " + decider.reason())));
+    return new DecideApproval.Result(null, false);
   }
 
   /** Over all shards, these totals bound the money in the cluster. */

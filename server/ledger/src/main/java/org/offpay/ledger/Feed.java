@@ -225,6 +225,10 @@ final class Feed {
     attribution = next;
   }
 
+  @Nullable Attribution getAttribution() {
+    return attribution;
+  }
+
   /** Appends the {@code record} of money that moved from {@code sender} to {@code recipient}. */
   void appendTransfer(byte[] record, WalletId sender, WalletId recipient) {
     long position = appendRecord(record, sender, sender.value());

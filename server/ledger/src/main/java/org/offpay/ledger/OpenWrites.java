@@ -144,8 +144,14 @@ record OpenWrites(RowStore rows, ShardFormat format, ShardClock clock, RestoreSt
    * repetition.
    */
   boolean isDeferred(OpenWrite write, RefusalCode code) {
-    // Only the caps on compensations come from the policy, whose change the restore may have lost.
-    return (code != RefusalCode.LIMIT_EXCEEDED || write.kind() == OpenWriteType.COMPENSATION)
+    // These caps come from the policy, whose change the restore may have lost, or depend on the
+    // order of writes.
+    boolean hasMutableCap =
+        write.kind() == OpenWriteType.COMPENSATION
+            || (format.isAtLeast(EntryFormat.V6)
+                && (write.kind() == OpenWriteType.DEPOSIT
+                    || write.kind() == OpenWriteType.TRANSFER));
+    return (code != RefusalCode.LIMIT_EXCEEDED || hasMutableCap)
         && (isRecovering() || findWrite(write) != null);
   }
 

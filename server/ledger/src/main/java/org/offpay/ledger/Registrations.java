@@ -20,6 +20,7 @@ import org.offpay.ledger.api.Reply;
 import org.offpay.ledger.api.WalletProfile;
 import org.offpay.ledger.api.WalletStatus;
 import org.offpay.ledger.api.command.CreateWallet;
+import org.offpay.ledger.api.command.EraseRegistration;
 import org.offpay.ledger.api.command.ExcludeWalletId;
 import org.offpay.ledger.api.command.MarkNoEarlyWrites;
 import org.offpay.ledger.api.command.RegisterWallet;
@@ -189,6 +190,11 @@ final class Registrations {
       }
       return new RegisterWallet.Result(existing.wallet(), true);
     }
+    if (findErased(command.externalReference()) != null) {
+      throw new RefusalException(
+          RefusalCode.REFERENCE_CONFLICT,
+          "this external_reference belongs to an erased wallet; use another");
+    }
     Limits.requireRange("home_shard", command.homeShard(), 0, shardCount - 1);
     return new RegisterWallet.Result(newId.get(), false);
   }
@@ -228,8 +234,9 @@ final class Registrations {
     return openWrites.runAttempt(
         write,
         () -> {
-          if (rows.get(Table.REGISTRATION.createKey(command.walletReference())) != null) {
-            return find(new FindRegistration(command.walletReference()));
+          WalletId registered = findWallet(command.walletReference());
+          if (registered != null) {
+            return registered;
           }
           if (format.isAtLeast(EntryFormat.V5)) {
             rows.put(createEarlyWriteKey(command.walletReference(), ""), Table.NO_VALUE);
@@ -280,6 +287,7 @@ final class Registrations {
         });
     handlers.add(
         ReadNoEarlyWritesMark.class, query -> hasMark(Table.NO_EARLY_WRITES, query.wallet()));
+    handlers.add(EraseRegistration.class, this::eraseRegistration);
     handlers.add(ExcludeWalletId.class, command -> excludeId(command.wallet()));
     handlers.add(
         ListExcludedWalletIds.class,
@@ -323,14 +331,44 @@ final class Registrations {
   }
 
   WalletId find(FindRegistration query) {
-    Registration registration =
-        Rows.read(
-            rows, Table.REGISTRATION.createKey(query.externalReference()), Registration.class);
-    if (registration == null) {
+    WalletId wallet = findWallet(query.externalReference());
+    if (wallet == null) {
       throw new RefusalException(
           RefusalCode.NOT_FOUND, "no wallet has external_reference " + query.externalReference());
     }
-    return registration.wallet();
+    return wallet;
+  }
+
+  /** An erased wallet's profile no longer leads to its directory shard. */
+  void bypassDirectory(WalletId wallet) {
+    putMark(Table.NO_EARLY_WRITES, wallet);
+  }
+
+  private Done eraseRegistration(EraseRegistration command) {
+    byte[] key = Table.REGISTRATION.createKey(command.externalReference());
+    Registration registration = Rows.read(rows, key, Registration.class);
+    if (registration != null) {
+      rows.put(createErasedKey(command.externalReference()), Cbor.encode(registration.wallet()));
+      rows.delete(key);
+    }
+    return new Done();
+  }
+
+  private @Nullable WalletId findWallet(String reference) {
+    Registration registration =
+        Rows.read(rows, Table.REGISTRATION.createKey(reference), Registration.class);
+    return registration != null ? registration.wallet() : findErased(reference);
+  }
+
+  private @Nullable WalletId findErased(String reference) {
+    return Table.ERASED_REGISTRATION.mayHaveRows(rows)
+        ? Rows.read(rows, createErasedKey(reference), WalletId.class)
+        : null;
+  }
+
+  private static byte[] createErasedKey(String reference) {
+    return Table.ERASED_REGISTRATION.createKey(
+        Sha256.computeDigest(reference.getBytes(StandardCharsets.UTF_8)));
   }
 
   /**

@@ -172,7 +172,7 @@ record RestoreClaims(
     shares.forEach(share -> reimbursements.requireReachable(share.recipient()));
     long coveredAmount = coversShortfall ? amount - payerShare + advance : 0;
     if (coveredAmount > 0) {
-      transactions.deposit(new Deposit(payer, coveredAmount, "claim:" + claim.paymentId()));
+      transactions.coverClaim(new Deposit(payer, coveredAmount, "claim:" + claim.paymentId()));
     }
     // Refuses before the first share has moved.
     Account unused = wallets.getAccount(payer).debit(amount);

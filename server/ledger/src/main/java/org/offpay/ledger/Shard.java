@@ -23,9 +23,9 @@ import org.offpay.ledger.api.command.CompensateClaim;
 import org.offpay.ledger.api.command.ControlExpiry;
 import org.offpay.ledger.api.command.CreateWallet;
 import org.offpay.ledger.api.command.CutSnapshot;
-import org.offpay.ledger.api.command.Deposit;
 import org.offpay.ledger.api.command.EnrolKey;
 import org.offpay.ledger.api.command.EpochCommand;
+import org.offpay.ledger.api.command.EraseWallet;
 import org.offpay.ledger.api.command.HoldRefund;
 import org.offpay.ledger.api.command.IssueAllowance;
 import org.offpay.ledger.api.command.IssueCappedAllowance;
@@ -47,7 +47,6 @@ import org.offpay.ledger.api.command.SetExpiryMargin;
 import org.offpay.ledger.api.command.SetShardCount;
 import org.offpay.ledger.api.command.SetSilentGateways;
 import org.offpay.ledger.api.command.TransferFunds;
-import org.offpay.ledger.api.command.Withdraw;
 import org.offpay.ledger.api.query.CheckClaim;
 import org.offpay.ledger.api.query.CheckHasDeposits;
 import org.offpay.ledger.api.query.CheckRegistration;
@@ -74,6 +73,7 @@ import org.offpay.ledger.api.query.ReadShard;
 import org.offpay.ledger.api.query.ReadStatusCause;
 import org.offpay.ledger.api.query.ReadSyncState;
 import org.offpay.ledger.api.query.ReadWallet;
+import org.offpay.ledger.api.query.ReadWalletSettings;
 import org.offpay.ledger.api.query.ShardState;
 import org.offpay.ledger.api.query.WalletState;
 import org.offpay.ledger.store.Archive;
@@ -84,6 +84,8 @@ import org.offpay.protocol.WalletId;
 final class Shard {
   final ShardFormat format;
   final Wallets wallets;
+  final SettingsRows settings;
+  private final WalletLimits limits;
   final Devices devices;
   final Feed feed;
   final Transfers transfers;
@@ -121,6 +123,8 @@ final class Shard {
 
     clock.holdExpiryUntil(restore.getPoint().graceEndMillis());
     openWrites = new OpenWrites(rows, format, clock, restore);
+    settings = new SettingsRows(rows, resident.accounts);
+    limits = new WalletLimits(rows, clock, settings, openWrites, this::readFunds);
     requests = new WalletRequests(rows, clock, wallets, resident.accounts);
     feed = new Feed(rows, format, archive, stored.feed());
     AccountEvents events = new AccountEvents(rows, format, clock, feed);
@@ -132,7 +136,7 @@ final class Shard {
     keys = new WalletKeys(rows, format, clock, wallets, requests, devices, openWrites, events);
     transfers = new Transfers(number, format, clock, wallets, stored.transfers());
     LiveAllowances live = resident.allowances;
-    allowances = new Allowances(rows, clock, wallets, feed, live, restore);
+    allowances = new Allowances(rows, clock, wallets, feed, live, restore, limits);
     deniedAllowances = new DeniedAllowances(rows, format, clock, wallets, live, allowances);
     wallets.setProfileListener(deniedAllowances::onProfileChange);
     evidence = new FraudEvidence(rows, format, clock, wallets, allowances, events);
@@ -152,7 +156,14 @@ final class Shard {
     handlers.add(ReadPaymentCounts.class, query -> counts.readCounts(settlement.getPaymentCount()));
     reimbursements = new Reimbursements(rows, clock, wallets, transfers, feed, openWrites);
     transactions =
-        new ExternalTransactions(rows, format, clock, wallets, registrations, feed, openWrites);
+        new ExternalTransactions(
+            rows, format, clock, wallets, registrations, feed, openWrites, limits);
+    new Amendments(rows, clock, wallets, settings, limits, restore, transactions, events)
+        .addHandlers(handlers);
+    handlers.add(
+        EraseWallet.class,
+        new Erasures(rows, clock, wallets, settings, registrations, feed, events, this::readFunds)
+            ::eraseWallet);
     claims = new ClaimRows(rows);
     addWalletHandlers();
     addKeyHandlers();
@@ -331,6 +342,24 @@ final class Shard {
         clock.getTimeMillis());
   }
 
+  /** Returns the balance plus the escrow, without credits in transit from other shards. */
+  private long readFunds(WalletId wallet) {
+    WalletState state = readWallet(new ReadWallet(wallet));
+    return state.homeBalance() + state.escrow();
+  }
+
+  private ReadWalletSettings.Result readSettings(ReadWalletSettings query) {
+    wallets.getStanding(query.wallet());
+    SettingsRows.Row row = settings.readRow(query.wallet());
+    SettingsRows.Erasure erasure = row.erasure();
+    return new ReadWalletSettings.Result(
+        limits.getProfile(query.wallet()).name(),
+        row.restrictions().isSalesBlocked(),
+        row.times().closureMillis(),
+        erasure == null ? 0 : erasure.timeMillis(),
+        erasure != null && feed.getState().startPosition() < erasure.archiveIndex());
+  }
+
   private void addWalletHandlers() {
     handlers.add(
         IssueAllowance.class,
@@ -362,7 +391,12 @@ final class Shard {
     handlers.add(
         CheckRevokedKey.class, query -> keys.hasLostRefundRight(query.wallet(), query.publicKey()));
     handlers.add(EnrolKey.class, keys::enrolKey);
-    handlers.add(AddDevice.class, keys::addDevice);
+    handlers.add(
+        AddDevice.class,
+        command -> {
+          settings.requireNotErased(command.wallet());
+          return keys.addDevice(command);
+        });
     handlers.add(RevokeDevice.class, keys::revokeDevice);
     handlers.add(FindDevice.class, devices::find);
     handlers.add(ListDevices.class, devices::list);
@@ -430,8 +464,8 @@ final class Shard {
     handlers.add(
         ResolveWalletReference.class, command -> registrations.resolve(command, openWrites));
     handlers.add(RecordRefusal.OfTransaction.class, transactions::refuse);
-    handlers.add(Deposit.class, transactions::deposit);
-    handlers.add(Withdraw.class, transactions::withdraw);
+    transactions.addHandlers(handlers);
+    handlers.add(ReadWalletSettings.class, this::readSettings);
     new StatusChanges(rows, format, clock, wallets, restore, openWrites, transactions)
         .addHandlers(handlers);
     new BankTransfers(rows, clock, wallets, feed, transactions, reimbursements)
@@ -442,7 +476,9 @@ final class Shard {
             new ReadRecipient.Result(
                 query.wallet(),
                 wallets.getProfile(query.wallet()).externalReference(),
-                snapshotEpoch));
+                snapshotEpoch,
+                limits.computeMaxCredit(query.wallet()),
+                limits.isClosedForCredits(query.wallet())));
     handlers.add(FindExternalTransaction.class, transactions::find);
     handlers.add(
         CheckHasDeposits.class, query -> rows.get(Table.DEPOSIT_TOTAL.createKey()) != null);
@@ -500,7 +536,14 @@ final class Shard {
     handlers.add(SetShardCount.class, this::raiseShardCount);
     handlers.add(ReadConfirmedTime.class, query -> clock.getConfirmedTimeMillis());
     handlers.add(AdvanceClock.class, command -> new Done());
-    handlers.add(SetExpiryMargin.class, expiry::setMargin);
+    handlers.add(
+        SetExpiryMargin.class,
+        command -> {
+          if (command.policyVersion() > expiry.getState().policyVersion()) {
+            limits.replaceControls(command.controls());
+          }
+          return expiry.setMargin(command);
+        });
     handlers.add(ControlExpiry.class, expiry::applyControl);
     handlers.add(ReadExpiry.class, query -> expiry.getState());
     LegacyExpiryHold expiryHold = new LegacyExpiryHold(rows, clock);

@@ -95,6 +95,18 @@ enum Table {
   MONEY_ONLY_FEED(112),
   /** No fields: the shard's time at the latest fraud. */
   LATEST_FRAUD_TIME(113),
+  /** No fields: the {@code ShardControls}, if the policy has any. */
+  CONTROLS(116),
+  /** Id: the {@code HeldTransaction}. */
+  HELD_TRANSACTION(117),
+  /** Wallet: its {@link SettingsRows.Row}, once it has been amended. */
+  WALLET_SETTINGS(118),
+  /** Wallet, external reference: a digest of the amendment's fields. */
+  AMENDMENT_ARGUMENTS(119),
+  /** Wallet: its loads of the last 24 hours, if its profile limits them. */
+  RECENT_LOADS(120),
+  /** Digest of an erased external reference: the wallet registered under it. */
+  ERASED_REGISTRATION(121),
   /** Kind: one of the {@link PaymentCounts}. */
   PAYMENT_COUNT(91),
   /** Consumer name: the refusal of every later {@code SetFeedCursor}. */

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.offpay.ledger.api.AllowanceTerms;
 import org.offpay.ledger.api.Attribution;
 import org.offpay.ledger.api.command.CutSnapshot;
@@ -32,15 +33,19 @@ final class LedgerSimulation {
 
   final SimulatedCluster cluster;
   final SimulatedReaders readers;
+  final @Nullable SimulatedControls controls;
   private final Random random;
   private final List<WalletId> wallets = new ArrayList<>();
   private final List<TestPayment> payments = new ArrayList<>();
   private final List<Runnable> weightedSteps = new ArrayList<>();
   private long requestSequence;
 
-  LedgerSimulation(long seed) {
+  LedgerSimulation(long seed, boolean hasControls) {
     random = new Random(new SplittableRandom(seed).nextLong());
-    cluster = new SimulatedCluster(1 + random.nextInt(4), random);
+    cluster =
+        new SimulatedCluster(
+            1 + random.nextInt(4), random, hasControls ? SimulatedControls.CONTROLS : null);
+    controls = hasControls ? new SimulatedControls(cluster, random) : null;
     readers = new SimulatedReaders(cluster);
     addStep(120, cluster::deliverMessage);
     addStep(25, () -> cluster.commitProposals(pickShard()));
@@ -66,6 +71,12 @@ final class LedgerSimulation {
       cluster.execute(shard, new Deposit(wallet, 500, "opening"));
       wallets.add(wallet);
     }
+    if (controls != null) {
+      controls.start(wallets);
+      addStep(3, () -> controls.sendAmendment(pick(wallets)));
+      addStep(6, () -> controls.sendLargeTransaction(pick(wallets), pick(wallets)));
+      addStep(6, controls::sendDecision);
+    }
     for (int step = 0; step < STEP_COUNT; step++) {
       pick(weightedSteps).run();
     }
@@ -75,6 +86,9 @@ final class LedgerSimulation {
       assertThat(new ReferenceModel.Money(state.homeBalance(), state.escrow()))
           .as("final money of %s", wallet)
           .isEqualTo(cluster.model.getMoney(wallet));
+    }
+    if (controls != null) {
+      wallets.forEach(controls::assertFinalSettings);
     }
     cluster.groups.forEach(group -> group.assertReplicasHaveEqualRows(CutSnapshot.MAX_EPOCH / 2));
   }

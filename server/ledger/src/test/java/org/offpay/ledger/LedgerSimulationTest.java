@@ -1,6 +1,8 @@
 package org.offpay.ledger;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -26,7 +28,7 @@ class LedgerSimulationTest {
         .parallel()
         .forEach(
             seed -> {
-              LedgerSimulation simulation = new LedgerSimulation(seed);
+              LedgerSimulation simulation = new LedgerSimulation(seed, false);
               try {
                 simulation.run();
               } catch (RuntimeException | AssertionError failure) {
@@ -55,6 +57,23 @@ class LedgerSimulationTest {
       assertThat(snapshotCount.sum()).isGreaterThan(SEED_COUNT);
       assertThat(transferCount.sum()).isGreaterThan(SEED_COUNT);
       assertThat(chargebackCount.sum()).isGreaterThan(SEED_COUNT);
+    }
+  }
+
+  @Test
+  void run_seededFaultsWithControls_appliesOnlyWhatTheyAllow() {
+    Set<String> cases = ConcurrentHashMap.newKeySet();
+    LongStream.range(FIRST_SEED, FIRST_SEED + (SEED_COUNT + 3) / 4)
+        .parallel()
+        .forEach(
+            seed -> {
+              LedgerSimulation simulation = new LedgerSimulation(seed, true);
+              assertThatCode(simulation::run).as("seed %d", seed).doesNotThrowAnyException();
+              cases.addAll(requireNonNull(simulation.controls).seenCases);
+            });
+    if (SEED_COUNT >= 100) {
+      assertThat(cases)
+          .containsExactlyInAnyOrder("approved", "rejected", "limited load", "closed", "erased");
     }
   }
 }

@@ -64,6 +64,9 @@ record RandomRequests(Random random, RestoredShard fixture) {
     if (random.nextInt(12) == 0) {
       return null;
     }
+    if (type == Boolean.class) {
+      return random.nextBoolean();
+    }
     if (type == WalletId.class) {
       return random.nextInt(4) > 0
           ? selectValue(List.of(fixture.payer, fixture.payee))

@@ -13,11 +13,14 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 import org.offpay.ledger.api.AllowanceTerms;
 import org.offpay.ledger.api.Decision;
 import org.offpay.ledger.api.EntryFormat;
 import org.offpay.ledger.api.Reply;
 import org.offpay.ledger.api.ShardCodec;
+import org.offpay.ledger.api.ShardControls;
 import org.offpay.ledger.api.command.AcknowledgeTransfer;
 import org.offpay.ledger.api.command.ApplyTransfer;
 import org.offpay.ledger.api.command.ChargeBack;
@@ -53,16 +56,19 @@ final class SimulatedCluster {
   private final Map<ByteBuffer, Long> recordedDecisions = new HashMap<>();
   private long timeMillis = TestShard.START_MILLIS;
 
+  /** Sees every success in log order, before the model does. */
+  BiConsumer<Command<?>, Object> successListener = (command, result) -> {};
+
   /** The screening may be long before the commit, and on a lagging replica. */
   private record ScreenedPayment(TestPayment payment, boolean matchesAllowance) {}
 
-  SimulatedCluster(int shardCount, Random random) {
+  SimulatedCluster(int shardCount, Random random, @Nullable ShardControls controls) {
     this.random = random;
     lossProbability = random.nextDouble() * 0.3;
     repeatProbability = random.nextDouble() * 0.4;
     for (int shard = 0; shard < shardCount; shard++) {
       groups.add(new SimulatedGroup(shard, shardCount, random));
-      expiries.add(new SimulatedExpiry(random));
+      expiries.add(new SimulatedExpiry(random, controls));
       cuts.add(new TreeMap<>(Map.of(0L, 0)));
       proposedCommands.add(new ArrayList<>());
       proposedPayments.add(new ArrayList<>());
@@ -211,6 +217,7 @@ final class SimulatedCluster {
 
   /** The model applies a command on its first success only, which checks idempotency. */
   private void handleSuccess(int shard, Command<?> command, Object result) {
+    successListener.accept(command, result);
     if (command instanceof ApplyTransfer transfer) {
       sendCommand(transfer.sourceShard(), (AcknowledgeTransfer) result);
     }

@@ -2,7 +2,9 @@ package org.offpay.ledger;
 
 import java.util.List;
 import java.util.Random;
+import org.jspecify.annotations.Nullable;
 import org.offpay.ledger.api.EntryFormat;
+import org.offpay.ledger.api.ShardControls;
 import org.offpay.ledger.api.command.Command;
 import org.offpay.ledger.api.command.ControlExpiry;
 import org.offpay.ledger.api.command.SetExpiryMargin;
@@ -16,6 +18,7 @@ final class SimulatedExpiry {
   private static final int MAX_MARGIN_MILLIS = 600;
 
   private final Random random;
+  private final @Nullable ShardControls controls;
   private int remainingLegacyEntryCount;
   private boolean isUpgraded;
   private boolean isStopped;
@@ -26,7 +29,8 @@ final class SimulatedExpiry {
   private long policyVersion;
   private long expiryMillis;
 
-  SimulatedExpiry(Random random) {
+  SimulatedExpiry(Random random, @Nullable ShardControls controls) {
+    this.controls = controls;
     this.random = random;
     remainingLegacyEntryCount = random.nextBoolean() ? 0 : random.nextInt(150);
   }
@@ -95,7 +99,8 @@ final class SimulatedExpiry {
   }
 
   private SetExpiryMargin drawMargin(long version) {
-    SetExpiryMargin command = new SetExpiryMargin(version, random.nextInt(MAX_MARGIN_MILLIS));
+    SetExpiryMargin command =
+        new SetExpiryMargin(version, random.nextInt(MAX_MARGIN_MILLIS), controls);
     if (version > policyVersion) {
       policyVersion = version;
       marginMillis = command.marginMillis();

@@ -3,8 +3,10 @@ package org.offpay.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.offpay.ledger.api.ShardControls;
 import org.offpay.ledger.api.command.SetExpiryMargin;
 import org.offpay.ledgerclient.document.DocumentWatcher.Versioned;
 import org.offpay.protocol.Allowance;
@@ -36,6 +38,19 @@ class PolicyMarginTest {
 
     setPolicy(2, "{");
     assertThat(margin.get()).isEqualTo(expected);
+  }
+
+  @Test
+  void get_policyHasControls_readsAnAbsentLimitAsUnlimited() {
+    setPolicy(
+        1,
+        "{\"controls\": {\"max_deposit\": 9, \"profiles\": [{\"name\": \"basic\", \"max_escrow\": 0, \"max_daily_load\": 7}]}}");
+
+    long none = ShardControls.UNLIMITED;
+    assertThat(margin.get().controls())
+        .isEqualTo(
+            new ShardControls(
+                none, 9, List.of(new ShardControls.Profile("basic", none, 0, none, 7))));
   }
 
   private void setPolicy(long version, String json) {

@@ -24,14 +24,18 @@ public record Registration(
     Validation.checkReference("external_reference", externalReference);
     Validation.checkKey("public_key", publicKey);
     if (displayName != null) {
-      Validation.checkPrintable("display_name", displayName);
-      DisplayNames.requireVisible("display_name", displayName);
-      PayeeCertificate.requireValidName(displayName);
+      checkDisplayName(displayName);
     }
   }
 
   public Registration(
       String externalReference, @Nullable String displayName, @Nullable WalletKey publicKey) {
     this(externalReference, displayName, publicKey, null);
+  }
+
+  static void checkDisplayName(String displayName) {
+    Validation.checkPrintable("display_name", displayName);
+    DisplayNames.requireVisible("display_name", displayName);
+    PayeeCertificate.requireValidName(displayName);
   }
 }

@@ -8,7 +8,7 @@ public record Transaction(
     WalletId wallet,
     String externalReference,
     TransactionType type,
-    @JsonPropertyDescription("0 for a status change.") long amount,
+    @JsonPropertyDescription("0 for a status change or an amendment.") long amount,
     long timeMillis,
     @JsonPropertyDescription("Whether an earlier attempt had applied it.") boolean repeated) {
   /** The kind of operation. */
@@ -19,6 +19,7 @@ public record Transaction(
     BLOCK,
     FREEZE,
     TRANSFER,
-    CHARGEBACK
+    CHARGEBACK,
+    AMENDMENT
   }
 }

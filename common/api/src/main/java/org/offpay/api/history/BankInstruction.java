@@ -9,4 +9,6 @@ public record BankInstruction(
     @Nullable String reason,
     @JsonPropertyDescription("Of a transfer or a chargeback.") @Nullable String narrative,
     @JsonPropertyDescription("Marks a refund as a chargeback, and is its external reference.")
-        @Nullable String chargebackReference) {}
+        @Nullable String chargebackReference,
+    @JsonPropertyDescription("The second person, if the amount needed one.")
+        @Nullable String approver) {}

@@ -20,6 +20,12 @@ public enum EventType {
   KEY_CHANGE(0, 0),
   DEVICE_ADDITION(0, 0),
   DEVICE_REVOCATION(0, 0),
+  NAME_CHANGE(0, 0),
+  PROFILE_CHANGE(0, 0),
+  SALES_BLOCK(0, 0),
+  SALES_UNBLOCK(0, 0),
+  CLOSURE(0, 0),
+  ERASURE(0, 0),
   /** A payment that was rejected because another payment has its serial. */
   DOUBLE_SPEND(0, 0);
 

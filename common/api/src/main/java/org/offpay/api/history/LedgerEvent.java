@@ -22,7 +22,7 @@ public record LedgerEvent(
     @JsonPropertyDescription("The wallet credited by a payment, refund, compensation or transfer.")
         @Nullable WalletId recipient,
     @JsonPropertyDescription(
-            "The external reference, allowance id, payment id, key version or device name, according to the type. Empty for a status change after fraud.")
+            "The external reference, allowance id, payment id, key version, device name or profile, according to the type. Empty for a status change after fraud.")
         String reference,
     @JsonPropertyDescription("For a payment, an overspend or a double spend.")
         @Nullable SignedPayment signedPayment,

@@ -43,8 +43,9 @@ public record StatementEntry(
         @Nullable String chargebackReference,
     @JsonPropertyDescription("Who in the bank caused the entry. Wallets do not see it.")
         @Nullable String actor,
-    @JsonPropertyDescription("The actor's reason. Wallets do not see it.")
-        @Nullable String reason) {
+    @JsonPropertyDescription("The actor's reason. Wallets do not see it.") @Nullable String reason,
+    @JsonPropertyDescription("The second person, if there was one. Wallets do not see it.")
+        @Nullable String approver) {
 
   /**
    * Returns the entry for the wallet's phone, without the names and the device, which {@code event}
@@ -97,7 +98,8 @@ public record StatementEntry(
         instruction == null ? null : instruction.narrative(),
         event.findChargebackReference(),
         disclosed == null ? null : disclosed.actor(),
-        disclosed == null ? null : disclosed.reason());
+        disclosed == null ? null : disclosed.reason(),
+        disclosed == null ? null : disclosed.approver());
   }
 
   /** Phones before release 0.8.0 refuse a page with a type that they do not know. */

@@ -27,7 +27,9 @@ public record Policy(
         @Nullable Boolean sealingTickets,
     @JsonPropertyDescription(
             "How long after its upload deadline a payment still settles, and escrow returns. Absent means 24 hours, and in an update, unchanged.")
-        @Nullable Long expiryMarginMillis) {
+        @Nullable Long expiryMarginMillis,
+    @JsonPropertyDescription("Absent means none, and in an update, unchanged.")
+        @Nullable Controls controls) {
   private static final long MIN_EXPIRY_MARGIN_MILLIS = 1_000;
 
   /** The first policy of a bank created before sealing tickets, whose sellers may not read them. */
@@ -56,7 +58,7 @@ public record Policy(
       AllowanceLimits allowanceLimits,
       long retentionMillis,
       @Nullable Guarantee guarantee) {
-    this(currency, allowanceLimits, retentionMillis, guarantee, null, null);
+    this(currency, allowanceLimits, retentionMillis, guarantee, null, null, null);
   }
 
   public boolean hasSealingTickets() {
@@ -65,17 +67,23 @@ public record Policy(
 
   public Policy withSealingTickets(@Nullable Boolean isEnabled) {
     return new Policy(
-        currency, allowanceLimits, retentionMillis, guarantee, isEnabled, expiryMarginMillis);
+        currency,
+        allowanceLimits,
+        retentionMillis,
+        guarantee,
+        isEnabled,
+        expiryMarginMillis,
+        controls);
   }
 
   public Policy withAllowanceLimits(AllowanceLimits limits) {
     return new Policy(
-        currency, limits, retentionMillis, guarantee, sealingTickets, expiryMarginMillis);
+        currency, limits, retentionMillis, guarantee, sealingTickets, expiryMarginMillis, controls);
   }
 
   public Policy withRetentionMillis(long millis) {
     return new Policy(
-        currency, allowanceLimits, millis, guarantee, sealingTickets, expiryMarginMillis);
+        currency, allowanceLimits, millis, guarantee, sealingTickets, expiryMarginMillis, controls);
   }
 
   public Policy withGuarantee(Guarantee newGuarantee) {
@@ -85,7 +93,8 @@ public record Policy(
         retentionMillis,
         newGuarantee,
         sealingTickets,
-        expiryMarginMillis);
+        expiryMarginMillis,
+        controls);
   }
 
   @JsonIgnore
@@ -95,6 +104,23 @@ public record Policy(
 
   public Policy withExpiryMarginMillis(@Nullable Long millis) {
     return new Policy(
-        currency, allowanceLimits, retentionMillis, guarantee, sealingTickets, millis);
+        currency, allowanceLimits, retentionMillis, guarantee, sealingTickets, millis, controls);
+  }
+
+  @JsonIgnore
+  public Controls getEffectiveControls() {
+    return Objects.requireNonNullElse(controls, Controls.NONE);
+  }
+
+  /** In an update, {@link Controls#NONE} removes them. */
+  public Policy withControls(@Nullable Controls newControls) {
+    return new Policy(
+        currency,
+        allowanceLimits,
+        retentionMillis,
+        guarantee,
+        sealingTickets,
+        expiryMarginMillis,
+        newControls);
   }
 }

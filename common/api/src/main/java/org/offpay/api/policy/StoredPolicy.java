@@ -16,7 +16,8 @@ public record StoredPolicy(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean sealingTickets,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LostVersions lostVersions,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean currencyConfirmed,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long expiryMarginMillis) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long expiryMarginMillis,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Controls controls) {
   /**
    * The versions that a repeated update may name, from {@code start} to before {@code end}. A
    * restore continues at version {@code end}, so no new update names one of them.
@@ -33,7 +34,8 @@ public record StoredPolicy(
         policy.sealingTickets(),
         lostVersions,
         isCurrencyConfirmed ? null : false,
-        policy.expiryMarginMillis());
+        policy.expiryMarginMillis(),
+        policy.controls());
   }
 
   /** Returns version 0, which depends on the release that created the bank. */
@@ -43,7 +45,13 @@ public record StoredPolicy(
 
   public Policy toPolicy() {
     return new Policy(
-        currency, allowanceLimits, retentionMillis, guarantee, sealingTickets, expiryMarginMillis);
+        currency,
+        allowanceLimits,
+        retentionMillis,
+        guarantee,
+        sealingTickets,
+        expiryMarginMillis,
+        controls);
   }
 
   public boolean hasConfirmedCurrency() {
@@ -90,7 +98,8 @@ public record StoredPolicy(
                 retentionMillis,
                 guarantee,
                 sealingTickets,
-                expiryMarginMillis));
+                expiryMarginMillis,
+                controls));
     return of(
         next,
         confirmsCurrency && keepsLimits ? lostVersions : null,

@@ -3,6 +3,7 @@ package org.offpay.admin.bank;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -13,6 +14,8 @@ import org.offpay.api.ApiException;
 import org.offpay.api.Currency;
 import org.offpay.api.ErrorCode;
 import org.offpay.api.Validation;
+import org.offpay.api.approval.ApprovalPage;
+import org.offpay.api.approval.PendingApproval;
 import org.offpay.api.bank.WalletDetails;
 import org.offpay.api.claim.Claim;
 import org.offpay.api.claim.ClaimPage;
@@ -149,6 +152,18 @@ public record BankSession(
       pages.add(page);
     } while (page.nextId() != null);
     return pages;
+  }
+
+  /** Returns every transaction that waits for a second person, oldest first. */
+  public List<PendingApproval> readApprovals() throws IOException {
+    List<PendingApproval> approvals = new ArrayList<>();
+    ApprovalPage page = new ApprovalPage(List.of(), null);
+    do {
+      page = execute(BankCalls.listApprovals(page.nextId()));
+      approvals.addAll(page.approvals());
+    } while (page.nextId() != null);
+    approvals.sort(Comparator.comparingLong(PendingApproval::requestedAtMillis));
+    return approvals;
   }
 
   /** Returns the wallet with the id or the external reference {@code text}. */

@@ -2,12 +2,15 @@ package org.offpay.admin.bank;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.offpay.api.ApiJson;
 import org.offpay.api.Problem;
+import org.offpay.api.approval.PendingApproval;
 import org.offpay.api.bank.AccountStatus;
 import org.offpay.api.bank.BatchItem;
 import org.offpay.api.bank.Lookup;
@@ -16,6 +19,7 @@ import org.offpay.api.bank.Transaction;
 import org.offpay.api.bank.TransactionRequest;
 import org.offpay.api.policy.Guarantee;
 import org.offpay.client.BankCalls;
+import org.offpay.ledger.api.WalletProfile;
 import org.offpay.protocol.WalletId;
 
 /**
@@ -60,6 +64,13 @@ public record DayPayouts(BankSession bank, DayReport report, boolean sweeps, boo
     Guarantee guarantee = bank.policy().policy().guarantee();
     List<Payout> planned =
         report.rows().stream()
+            // An erased wallet has no reference left to pay under. Its closure sweeps a late
+            // credit.
+            .filter(
+                row ->
+                    !row.current()
+                        .externalReference()
+                        .equals(WalletProfile.formatErasedReference(row.current().wallet())))
             // The bank's own wallets receive fees and repaid compensations.
             .filter(row -> !row.current().wallet().equals(report.day().feeWallet()))
             .filter(row -> guarantee == null || !row.current().wallet().equals(guarantee.wallet()))
@@ -70,14 +81,32 @@ public record DayPayouts(BankSession bank, DayReport report, boolean sweeps, boo
           "a merchant is not registered: repeat the registration that a restore lost; 'offpay audit --full' names it");
     }
     RestoreHolds holds = RestoreHolds.readHolds(bank, report.day(), sweeps);
+    Map<WalletId, String> pendingCauses = readPendingDebits();
     for (int start = 0; start < planned.size(); start += BATCH_SIZE) {
       List<Payout> checked =
           checkPayouts(planned.subList(start, Math.min(start + BATCH_SIZE, planned.size())))
               .stream()
               .map(payout -> applyHold(payout, holds.findCause(payout.wallet())))
+              .map(payout -> applyHold(payout, pendingCauses.get(payout.wallet())))
               .toList();
       handler.handlePage(isDryRun ? checked : sendPayouts(checked));
     }
+  }
+
+  /**
+   * A debit that awaits approval is still in the balance, and may be an earlier or a lost payout.
+   */
+  private Map<WalletId, String> readPendingDebits() throws IOException {
+    Map<WalletId, String> causes = new HashMap<>();
+    for (PendingApproval pending : bank.readApprovals()) {
+      if (pending.type() != Transaction.TransactionType.DEPOSIT) {
+        causes.put(
+            pending.wallet(),
+            "the wallet's %s %s awaits approval; see 'offpay bank approvals list'"
+                .formatted(ApiJson.formatEnum(pending.type()), pending.externalReference()));
+      }
+    }
+    return causes;
   }
 
   private static Payout applyHold(Payout payout, @Nullable String cause) {

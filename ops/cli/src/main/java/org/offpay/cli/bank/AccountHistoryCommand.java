@@ -19,8 +19,7 @@ import picocli.CommandLine.Parameters;
 /** Prints who has changed a wallet. Its money movements are in its statement. */
 @Command(
     name = "history",
-    description =
-        "List a wallet's registration, status, key and device changes, with who made them.")
+    description = "List a wallet's registration and later changes, with who made them.")
 final class AccountHistoryCommand extends BankApiCommand {
   @Parameters(paramLabel = "WALLET", description = BankSession.WALLET_DESCRIPTION)
   private String walletText;

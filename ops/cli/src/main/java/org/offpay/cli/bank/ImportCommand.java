@@ -103,7 +103,7 @@ abstract class ImportCommand<T> extends BankApiCommand {
     output.printResult(summary, summary.formatTable(currency, format.isDebit()));
     if (summary.openRowCount() > 0) {
       throw new IllegalStateException(
-          "%d of the rows are open after a restore and may still be applied, so keep their references and run the import again later; %d are refused; %s"
+          "%d of the rows are open, after a restore or for approval, and may still be applied, so keep their references and run the import again later; %d are refused; %s"
               .formatted(
                   summary.openRowCount(),
                   summary.refusedRowCount(),

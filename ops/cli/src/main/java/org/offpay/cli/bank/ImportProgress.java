@@ -73,7 +73,7 @@ final class ImportProgress {
     }
     Problem refusal = outcome.refusal();
     if (refusal != null) {
-      if (refusal.hasCode(ErrorCode.WRITE_OPEN)) {
+      if (refusal.hasCode(ErrorCode.WRITE_OPEN) || refusal.hasCode(ErrorCode.APPROVAL_REQUIRED)) {
         openRowCount++;
       } else {
         refusedRowCount++;

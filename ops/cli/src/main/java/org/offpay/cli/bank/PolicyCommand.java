@@ -97,6 +97,7 @@ final class PolicyCommand extends BankApiCommand {
   @ArgGroup(exclusive = false)
   private @Nullable GuaranteeOptions guarantee;
 
+  @Mixin private ControlOptions controls;
   @Mixin private OutputOption output;
 
   static final class GuaranteeOptions {
@@ -155,7 +156,8 @@ final class PolicyCommand extends BankApiCommand {
   }
 
   private boolean hasAmountOptions() {
-    return Stream.of(maxCeiling, maxPayment, maxEscrow, guarantee).anyMatch(Objects::nonNull);
+    return controls.isPresent()
+        || Stream.of(maxCeiling, maxPayment, maxEscrow, guarantee).anyMatch(Objects::nonNull);
   }
 
   private boolean hasLimitOptions() {
@@ -185,7 +187,7 @@ final class PolicyCommand extends BankApiCommand {
                 ? limits.lifetimeMillis()
                 : parseRange("--lifetime", lifetime, durations::convert),
             grace == null ? limits.graceMillis() : parseRange("--grace", grace, durations::convert),
-            maxEscrow == null ? limits.maxEscrow() : parseCap(maxEscrow, currency)),
+            ControlOptions.parseLimit(maxEscrow, limits.maxEscrow(), currency)),
         requireNonNullElse(retentionMillis, policy.retentionMillis()),
         guarantee == null
             ? policy.guarantee()
@@ -194,11 +196,10 @@ final class PolicyCommand extends BankApiCommand {
                 currency.parseAmount(guarantee.allowanceCap),
                 currency.parseAmount(guarantee.payeeCap)),
         sealingTickets == null ? policy.sealingTickets() : sealingTickets,
-        expiryMarginMillis == null ? policy.expiryMarginMillis() : expiryMarginMillis);
-  }
-
-  private static @Nullable Long parseCap(String text, Currency currency) {
-    return text.equalsIgnoreCase("none") ? null : currency.parseAmount(text);
+        expiryMarginMillis == null ? policy.expiryMarginMillis() : expiryMarginMillis,
+        controls.isPresent()
+            ? controls.applyOptions(policy.getEffectiveControls(), currency)
+            : policy.controls());
   }
 
   private static Range parseRange(String option, String text, ToLongFunction<String> parser) {
@@ -218,27 +219,28 @@ final class PolicyCommand extends BankApiCommand {
     Currency currency = policy.currency();
     AllowanceLimits limits = policy.allowanceLimits();
     Guarantee guarantee = policy.guarantee();
-    return new TextTable("Version", String.valueOf(versioned.version()))
-        .addRow("Max ceiling", currency.formatAmount(limits.maxCeiling()))
-        .addRow("Max payment", currency.formatAmount(limits.maxPaymentAmount()))
-        .addRow(
-            "Max escrow",
-            limits.maxEscrow() == null ? "none" : currency.formatAmount(limits.maxEscrow()))
-        .addRow("Serials", formatRange(limits.serialCount(), String::valueOf))
-        .addRow("Lifetime", formatRange(limits.lifetimeMillis(), DurationText::formatMillis))
-        .addRow("Grace", formatRange(limits.graceMillis(), DurationText::formatMillis))
-        .addRow("Expiry margin", DurationText.formatMillis(policy.getEffectiveExpiryMarginMillis()))
-        .addRow("Sealing tickets", policy.hasSealingTickets() ? "on" : "off")
-        .addRow("Retention", DurationText.formatMillis(policy.retentionMillis()))
-        .addRow(
-            "Guarantee",
-            guarantee == null
-                ? "none"
-                : "wallet %s, up to %s an allowance and %s a payee"
-                    .formatted(
-                        guarantee.wallet(),
-                        currency.formatAmount(guarantee.allowanceCap()),
-                        currency.formatAmount(guarantee.payeeCap())));
+    TextTable table =
+        new TextTable("Version", String.valueOf(versioned.version()))
+            .addRow("Max ceiling", currency.formatAmount(limits.maxCeiling()))
+            .addRow("Max payment", currency.formatAmount(limits.maxPaymentAmount()))
+            .addRow("Max escrow", ControlOptions.formatLimit(limits.maxEscrow(), currency))
+            .addRow("Serials", formatRange(limits.serialCount(), String::valueOf))
+            .addRow("Lifetime", formatRange(limits.lifetimeMillis(), DurationText::formatMillis))
+            .addRow("Grace", formatRange(limits.graceMillis(), DurationText::formatMillis))
+            .addRow(
+                "Expiry margin", DurationText.formatMillis(policy.getEffectiveExpiryMarginMillis()))
+            .addRow("Sealing tickets", policy.hasSealingTickets() ? "on" : "off")
+            .addRow("Retention", DurationText.formatMillis(policy.retentionMillis()))
+            .addRow(
+                "Guarantee",
+                guarantee == null
+                    ? "none"
+                    : "wallet %s, up to %s an allowance and %s a payee"
+                        .formatted(
+                            guarantee.wallet(),
+                            currency.formatAmount(guarantee.allowanceCap()),
+                            currency.formatAmount(guarantee.payeeCap())));
+    return ControlOptions.addRows(table, policy.getEffectiveControls(), currency);
   }
 
   private static String formatRange(Range range, LongFunction<String> formatter) {

@@ -77,7 +77,8 @@ final class RepeatPayoutsCommand extends BankApiCommand {
                       batch.get(index).wallet(),
                       problem.code(),
                       problem.detail()));
-          if (problem.hasCode(ErrorCode.WRITE_OPEN)) {
+          if (problem.hasCode(ErrorCode.WRITE_OPEN)
+              || problem.hasCode(ErrorCode.APPROVAL_REQUIRED)) {
             openCount++;
           } else {
             refusedCount++;
@@ -104,7 +105,7 @@ final class RepeatPayoutsCommand extends BankApiCommand {
     if (openCount > 0) {
       throw new IllegalStateException(
           openCount
-              + " payouts are open, and their merchants are not paid until they are applied: run this again once lost payments have settled");
+              + " payouts are open, and their merchants are not paid until they are applied: run this again once they are approved, or lost payments have settled");
     }
   }
 

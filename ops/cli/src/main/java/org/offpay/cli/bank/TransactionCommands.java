@@ -208,14 +208,25 @@ final class TransactionCommands {
     }
   }
 
-  abstract static class StatusCommand extends TransactionCommand {
-    private final AccountStatus status;
-
+  /** A change of which the latest wins. It is new on every run, unless it states its time. */
+  abstract static class OrderedCommand extends TransactionCommand {
     @Option(
         names = "--applied-at",
         paramLabel = "TIME",
         description = "Repeat a change that a restore lost. TIME is the one that it printed.")
     private @Nullable OffsetDateTime appliedAt;
+
+    final long getAppliedAtMillis() {
+      return appliedAt == null ? 0 : appliedAt.toInstant().toEpochMilli();
+    }
+
+    static String createReference() {
+      return "amendment-" + UUID.randomUUID();
+    }
+  }
+
+  abstract static class StatusCommand extends OrderedCommand {
+    private final AccountStatus status;
 
     StatusCommand(AccountStatus status) {
       this.status = status;
@@ -223,10 +234,10 @@ final class TransactionCommands {
 
     @Override
     final Transaction callBank(BankSession bank, WalletId wallet) throws IOException {
-      long appliedAtMillis = appliedAt == null ? 0 : appliedAt.toInstant().toEpochMilli();
       return bank.execute(
           BankCalls.changeStatus(
-              wallet, new StatusChange(status, "status-" + UUID.randomUUID(), appliedAtMillis)));
+              wallet,
+              new StatusChange(status, "status-" + UUID.randomUUID(), getAppliedAtMillis())));
     }
   }
 }

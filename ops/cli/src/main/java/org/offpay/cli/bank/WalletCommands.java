@@ -17,6 +17,7 @@ import org.offpay.api.bank.KeyReplacement;
 import org.offpay.api.bank.Lookup;
 import org.offpay.api.bank.Registration;
 import org.offpay.api.bank.WalletDetails;
+import org.offpay.api.bank.WalletSettings;
 import org.offpay.api.wallet.AllowancePage;
 import org.offpay.api.wallet.AllowancePage.AllowanceUsage;
 import org.offpay.api.wallet.Balance;
@@ -176,7 +177,8 @@ final class WalletCommands {
 
     @Mixin private OutputOption output;
 
-    record Result(WalletDetails details, List<AllowanceUsage> allowances) {}
+    record Result(
+        WalletDetails details, WalletSettings settings, List<AllowanceUsage> allowances) {}
 
     @Override
     protected void runCommand(BankSession bank) throws IOException {
@@ -187,9 +189,17 @@ final class WalletCommands {
         allowances.addAll(page.allowances());
         serial = page.nextSerial();
       }
+      WalletSettings settings = bank.execute(BankCalls.getWalletSettings(details.wallet()));
       output.printResult(
-          new Result(details, allowances),
+          new Result(details, settings, allowances),
           formatDetails(bank, details)
+                  .addRow("Limit profile", settings.limitProfile())
+                  .addRow(
+                      "Sales",
+                      settings.salesBlocked() || settings.closedAtMillis() != null
+                          ? "blocked"
+                          : "allowed")
+                  .addRow("Account", AccountCommands.describeLifecycle(settings))
               + (allowances.isEmpty() ? "" : "\n" + formatAllowances(bank, allowances)));
     }
 

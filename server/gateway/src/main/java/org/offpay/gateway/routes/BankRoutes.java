@@ -4,6 +4,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.offpay.api.BankEndpoints;
 import org.offpay.api.Parameter;
+import org.offpay.api.approval.ApprovalResults;
+import org.offpay.api.bank.AmendmentResults;
 import org.offpay.api.bank.DepositResults;
 import org.offpay.api.bank.EnrolmentCodeBatch;
 import org.offpay.api.bank.EnrolmentCodeRequest;
@@ -14,6 +16,8 @@ import org.offpay.api.bank.TransferResults;
 import org.offpay.api.bank.WithdrawalResults;
 import org.offpay.api.fraud.PaymentRole;
 import org.offpay.api.history.StatementPage;
+import org.offpay.banking.AccountService;
+import org.offpay.banking.ApprovalService;
 import org.offpay.banking.BankOperations;
 import org.offpay.banking.BatchPacer;
 import org.offpay.banking.Claims;
@@ -36,6 +40,8 @@ final class BankRoutes {
     addWalletRoutes(routes, bank.wallets(), bank.enrolments(), bank.batches());
     addTransactionRoutes(routes, bank.transactions(), bank.batches());
     addTransferRoutes(routes, bank.transfers(), bank.batches());
+    addApprovalRoutes(routes, bank.approvals(), bank.batches());
+    addAccountRoutes(routes, bank.accounts(), bank.batches());
     addDeviceRoutes(routes, bank.devices());
     addHistoryRoutes(routes, bank);
     addFeedRoutes(routes, bank.history());
@@ -111,6 +117,53 @@ final class BankRoutes {
                   reference -> enrolments.createCode(reference, terms))
               .thenApply(EnrolmentCodeResults::new);
         });
+  }
+
+  private static void addAccountRoutes(
+      RouteTable routes, AccountService accounts, BatchPacer pacer) {
+    routes.addRoute(
+        BankEndpoints.AMEND_WALLET,
+        request -> accounts.amendWallet(request.parseBody(), request.getAttribution()));
+    routes.addRoute(
+        BankEndpoints.AMEND_WALLETS,
+        request ->
+            ErrorMapping.executeBatch(
+                    pacer,
+                    request.parseBody().amendments(),
+                    item -> accounts.amendWallet(item, request.getAttribution()))
+                .thenApply(AmendmentResults::new));
+    routes.addRoute(
+        BankEndpoints.CHANGE_SALES_BLOCK,
+        request ->
+            accounts.changeSalesBlock(
+                request.getWallet(), request.parseBody(), request.getAttribution()));
+    routes.addRoute(
+        BankEndpoints.GET_WALLET_SETTINGS, request -> accounts.readSettings(request.getWallet()));
+    routes.addRoute(
+        BankEndpoints.CLOSE_WALLET,
+        request ->
+            accounts.closeWallet(
+                request.getWallet(), request.parseBody(), request.getAttribution()));
+    routes.addRoute(
+        BankEndpoints.ERASE_WALLET,
+        request -> accounts.eraseWallet(request.getWallet(), request.getAttribution()));
+  }
+
+  private static void addApprovalRoutes(
+      RouteTable routes, ApprovalService approvals, BatchPacer pacer) {
+    routes.addRoute(
+        BankEndpoints.LIST_APPROVALS,
+        request ->
+            approvals.listApprovals(
+                request.findParameter(Parameter.FROM_ID).orElse(OpenWriteService.FIRST_ID)));
+    routes.addRoute(
+        BankEndpoints.DECIDE_APPROVALS,
+        request ->
+            ErrorMapping.executeBatch(
+                    pacer,
+                    request.parseBody().decisions(),
+                    item -> approvals.decideApproval(item, request.getAttribution()))
+                .thenApply(ApprovalResults::new));
   }
 
   private static void addDeviceRoutes(RouteTable routes, WalletDevices devices) {

@@ -40,6 +40,7 @@ final class EndpointHandler<Q> implements RequestHandler {
           BankEndpoints.SET_FEED_SETTINGS,
           BankEndpoints.REMOVE_CONSUMER,
           BankEndpoints.DECIDE_OPEN_WRITE,
+          BankEndpoints.DECIDE_APPROVALS,
           BankEndpoints.CONFIRM_REPEATED_PAYOUTS,
           BankEndpoints.CLOSE_DAY);
 

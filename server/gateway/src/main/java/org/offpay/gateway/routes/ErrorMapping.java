@@ -94,6 +94,7 @@ public final class ErrorMapping {
       case PAYMENT_NOT_ELIGIBLE -> ErrorCode.PAYMENT_NOT_ELIGIBLE;
       case INVALID_ENROLMENT_CODE -> ErrorCode.INVALID_ENROLMENT_CODE;
       case REFUSAL_QUOTA_EXCEEDED, CAPACITY_EXCEEDED -> ErrorCode.OVERLOADED;
+      case APPROVAL_REQUIRED -> ErrorCode.APPROVAL_REQUIRED;
       case WRITE_OPEN -> ErrorCode.WRITE_OPEN;
       case CURSOR_LOST -> ErrorCode.CURSOR_LOST;
       case FEED_TRUNCATED -> ErrorCode.FEED_TRUNCATED;

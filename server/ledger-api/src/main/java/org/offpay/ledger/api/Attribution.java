@@ -6,10 +6,16 @@ package org.offpay.ledger.api;
  *
  * @param actor the name in the caller's certificate
  * @param reason empty if none was given
+ * @param approver the second person, whom only a shard sets; empty if none was needed
  */
-public record Attribution(String actor, String reason) {
+public record Attribution(String actor, String reason, String approver) {
   public Attribution {
     Limits.requireFreeText("actor", actor);
     Limits.requireFreeText("reason", reason);
+    Limits.requireFreeText("approver", approver);
+  }
+
+  public Attribution(String actor, String reason) {
+    this(actor, reason, "");
   }
 }

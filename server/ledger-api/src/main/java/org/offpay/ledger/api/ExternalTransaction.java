@@ -6,7 +6,7 @@ package org.offpay.ledger.api;
  * @param repeated whether an earlier request had already applied it
  */
 public record ExternalTransaction(Kind kind, long amount, long timeMillis, boolean repeated) {
-  /** The operation. A status change has amount 0. */
+  /** The operation. A status change or an amendment has amount 0. */
   public enum Kind {
     DEPOSIT,
     WITHDRAWAL,
@@ -14,6 +14,7 @@ public record ExternalTransaction(Kind kind, long amount, long timeMillis, boole
     BLOCK,
     FREEZE,
     TRANSFER,
-    CHARGEBACK
+    CHARGEBACK,
+    AMENDMENT
   }
 }

@@ -34,6 +34,8 @@ public enum RefusalCode {
   CAPACITY_EXCEEDED,
   /** The write is undecided, because it may depend on one that a restore lost. */
   WRITE_OPEN,
+  /** The write is undecided until a second person approves or rejects it. */
+  APPROVAL_REQUIRED,
   /** The feed position is after a record that a restore lost. */
   CURSOR_LOST
 }

@@ -8,6 +8,7 @@ import org.offpay.ledger.api.command.AddDevice;
 import org.offpay.ledger.api.command.AddOpenWrite;
 import org.offpay.ledger.api.command.AdvanceClock;
 import org.offpay.ledger.api.command.AdvanceExpiry;
+import org.offpay.ledger.api.command.AmendWallet;
 import org.offpay.ledger.api.command.ApplyTransfer;
 import org.offpay.ledger.api.command.Attributed;
 import org.offpay.ledger.api.command.ChargeBack;
@@ -18,8 +19,11 @@ import org.offpay.ledger.api.command.CompensateClaim;
 import org.offpay.ledger.api.command.ControlExpiry;
 import org.offpay.ledger.api.command.CreateWallet;
 import org.offpay.ledger.api.command.CutSnapshot;
+import org.offpay.ledger.api.command.DecideApproval;
 import org.offpay.ledger.api.command.Deposit;
 import org.offpay.ledger.api.command.EnrolKey;
+import org.offpay.ledger.api.command.EraseRegistration;
+import org.offpay.ledger.api.command.EraseWallet;
 import org.offpay.ledger.api.command.ExcludePayment;
 import org.offpay.ledger.api.command.ExcludeWalletId;
 import org.offpay.ledger.api.command.FileClaim;
@@ -77,6 +81,7 @@ import org.offpay.ledger.api.query.ListDevices;
 import org.offpay.ledger.api.query.ListEvidence;
 import org.offpay.ledger.api.query.ListExcludedWalletIds;
 import org.offpay.ledger.api.query.ListFeedConsumers;
+import org.offpay.ledger.api.query.ListHeldTransactions;
 import org.offpay.ledger.api.query.ListOpenWrites;
 import org.offpay.ledger.api.query.ListPayments;
 import org.offpay.ledger.api.query.ListPendingCredits;
@@ -104,6 +109,7 @@ import org.offpay.ledger.api.query.ReadStatusCause;
 import org.offpay.ledger.api.query.ReadSyncState;
 import org.offpay.ledger.api.query.ReadWallet;
 import org.offpay.ledger.api.query.ReadWalletReferences;
+import org.offpay.ledger.api.query.ReadWalletSettings;
 import org.offpay.ledger.api.query.ScanStatement;
 
 /**
@@ -224,7 +230,14 @@ public final class ShardCodec {
           getAttributedType(),
           ListAccountEvents.class,
           ReadSnapshotFunds.class,
-          ListPendingCredits.class);
+          ListPendingCredits.class,
+          DecideApproval.class,
+          ListHeldTransactions.class,
+          AmendWallet.class,
+          RecordRefusal.OfAmendment.class,
+          EraseWallet.class,
+          EraseRegistration.class,
+          ReadWalletSettings.class);
 
   private static final ClassValue<Class<?>> RESULT_TYPES =
       new ClassValue<>() {

@@ -1,6 +1,7 @@
 package org.offpay.ledger.api;
 
 import org.jspecify.annotations.Nullable;
+import org.offpay.protocol.WalletId;
 
 /**
  * A wallet's identity.
@@ -13,4 +14,9 @@ public record WalletProfile(
     String displayName,
     byte @Nullable [] publicKey,
     int keyVersion,
-    WalletStatus status) {}
+    WalletStatus status) {
+  /** Returns the external reference that {@code wallet} has once it is erased. */
+  public static String formatErasedReference(WalletId wallet) {
+    return "erased:" + wallet;
+  }
+}

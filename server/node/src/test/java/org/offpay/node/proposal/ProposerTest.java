@@ -83,7 +83,7 @@ class ProposerTest {
                     wallet,
                     new TransferInstruction(
                         "fee", 1, wallet, null, null, "", new Attribution("", "")),
-                    new ReadRecipient.Result(wallet, "fees", 0)))
+                    new ReadRecipient.Result(wallet, "fees", 0, Long.MAX_VALUE, false)))
             .map(command -> proposer.submitCommand(command, ShardCodec.encodeRequest(command)))
             .toList();
     startProposer();

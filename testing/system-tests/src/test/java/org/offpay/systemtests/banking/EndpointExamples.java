@@ -13,14 +13,18 @@ import org.offpay.api.Endpoint;
 import org.offpay.api.ErrorCode;
 import org.offpay.api.PublicEndpoints;
 import org.offpay.api.Validation;
+import org.offpay.api.approval.ApprovalDecision;
 import org.offpay.api.bank.AccountStatus;
+import org.offpay.api.bank.AmendmentRequest;
 import org.offpay.api.bank.BatchItem;
 import org.offpay.api.bank.ChargebackRequest;
+import org.offpay.api.bank.ClosureRequest;
 import org.offpay.api.bank.DeviceRegistration;
 import org.offpay.api.bank.KeyReplacement;
 import org.offpay.api.bank.Lookup;
 import org.offpay.api.bank.LookupResult;
 import org.offpay.api.bank.Registration;
+import org.offpay.api.bank.SalesBlockChange;
 import org.offpay.api.bank.StatusChange;
 import org.offpay.api.bank.TransactionRequest;
 import org.offpay.api.bank.TransferRequest;
@@ -30,6 +34,7 @@ import org.offpay.api.claim.ClaimRequest;
 import org.offpay.api.day.DayClosing;
 import org.offpay.api.fraud.PaymentRole;
 import org.offpay.api.history.FeedSettings;
+import org.offpay.api.policy.Controls;
 import org.offpay.api.policy.VersionedPolicy;
 import org.offpay.api.snapshot.AuditResult;
 import org.offpay.api.wallet.AllowanceRequest;
@@ -125,6 +130,27 @@ record EndpointExamples(
               wallet, cluster.callBank(BankCalls.addDevice(wallet, device)).name());
       case "changeStatus" ->
           BankCalls.changeStatus(wallet, new StatusChange(AccountStatus.FROZEN, "example"));
+      case "amendWallet" ->
+          BankCalls.amendWallet(
+              new AmendmentRequest(wallet, null, "example", "Renamed", "default", null));
+      case "amendWallets" ->
+          BankCalls.amendWallets(
+              List.of(
+                  new AmendmentRequest(null, payee.name(), "example", "Renamed", null, null),
+                  new AmendmentRequest(null, "absent", "example", "Renamed", null, null)));
+      case "changeSalesBlock" ->
+          BankCalls.changeSalesBlock(wallet, new SalesBlockChange(true, "example", null));
+      case "getWalletSettings" -> BankCalls.getWalletSettings(wallet);
+      case "closeWallet" -> BankCalls.closeWallet(wallet, new ClosureRequest("example", 600L));
+      case "eraseWallet" -> {
+        SampleWallet closed = cluster.test.createWallet(1);
+        cluster.callBank(BankCalls.closeWallet(closed.id(), new ClosureRequest("example", null)));
+        yield BankCalls.eraseWallet(closed.id());
+      }
+      case "listApprovals" -> BankCalls.listApprovals(null);
+      case "decideApprovals" ->
+          BankCalls.decideApprovals(
+              List.of(requestLargeDeposit(), new ApprovalDecision(wallet, "absent", true)));
       case "replaceKey" -> BankCalls.replaceKey(wallet, new KeyReplacement(0, newKey));
       case "deposit" -> BankCalls.depositFunds(transaction);
       case "depositBatch" ->
@@ -222,6 +248,17 @@ record EndpointExamples(
     }
   }
 
+  /** Returns the deposit's rejection, because the operator may not approve its own request. */
+  private ApprovalDecision requestLargeDeposit() throws IOException {
+    cluster.changePolicy(policy -> policy.withControls(new Controls(10_000_000L, null, List.of())));
+    assertRefused(
+        ErrorCode.APPROVAL_REQUIRED,
+        () ->
+            cluster.callBank(
+                BankCalls.depositFunds(TransactionRequest.of(payee.id(), 10_000_001, "large"))));
+    return new ApprovalDecision(payee.id(), "large", false);
+  }
+
   /** Returns the id of an open write. */
   private String openWithdrawal() throws IOException {
     String reference = "open-" + payee.id();
@@ -291,6 +328,7 @@ record EndpointExamples(
         cluster.callBank(BankCalls.listClaims(payment.payer(), 0)),
         cluster.runOffpayJson("bank claims writes"),
         cluster.callBank(BankCalls.listDays()),
+        cluster.runOffpayJson("bank approvals list"),
         cluster.callBank(BankCalls.getFeedSettings()),
         cluster.callBank(BankCalls.listConsumers()));
   }

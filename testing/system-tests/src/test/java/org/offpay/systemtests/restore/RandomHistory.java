@@ -14,11 +14,14 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.offpay.api.ApiException;
 import org.offpay.api.bank.AccountStatus;
+import org.offpay.api.bank.AmendmentRequest;
 import org.offpay.api.bank.ChargebackRequest;
 import org.offpay.api.bank.DeviceRegistration;
 import org.offpay.api.bank.KeyReplacement;
+import org.offpay.api.bank.SalesBlockChange;
 import org.offpay.api.bank.TransactionRequest;
 import org.offpay.api.bank.TransferRequest;
+import org.offpay.api.policy.LimitProfile;
 import org.offpay.api.wallet.AllowanceRequest;
 import org.offpay.api.wallet.RefundRequest;
 import org.offpay.client.BankCalls;
@@ -56,6 +59,8 @@ final class RandomHistory {
     REVOKE_DEVICE,
     REPLACE_KEY,
     CHANGE_STATUS,
+    AMEND,
+    CLOSE,
     EXPIRE,
     CHEAT
   }
@@ -186,6 +191,8 @@ final class RandomHistory {
       case CHANGE_STATUS ->
           bank.changeStatus(
               customer.id(), isActive(customer) ? AccountStatus.FROZEN : AccountStatus.ACTIVE);
+      case AMEND -> amendWallet(customer);
+      case CLOSE -> closeLargeAccount();
       case EXPIRE -> sellUnderShortAllowance(customer);
       case CHEAT -> {
         if (cheatingSteps.isEmpty()) {
@@ -208,6 +215,35 @@ final class RandomHistory {
       addTill(customer);
     }
     return customer;
+  }
+
+  private void amendWallet(Customer customer) throws IOException {
+    AmendmentRequest amendment =
+        new AmendmentRequest(
+            null,
+            customer.name(),
+            createName(),
+            createName(),
+            random.nextBoolean() ? ModelBank.PROFILE : LimitProfile.DEFAULT_NAME,
+            null);
+    bank.amendWallet(
+        timeMillis -> BankCalls.amendWallet(amendment.withAppliedAtMillis(timeMillis)));
+  }
+
+  /** Its deposit and its sweep each need a second person. */
+  private void closeLargeAccount() throws IOException {
+    WalletId wallet = bank.registerWallet(createName());
+    bank.executeRepeatable(
+        BankCalls.depositFunds(
+            TransactionRequest.of(wallet, ModelBank.APPROVAL_THRESHOLD + 1, "large")));
+    for (boolean isBlocked : List.of(random.nextBoolean(), random.nextBoolean())) {
+      String reference = createName();
+      bank.amendWallet(
+          timeMillis ->
+              BankCalls.changeSalesBlock(
+                  wallet, new SalesBlockChange(isBlocked, reference, timeMillis)));
+    }
+    bank.closeWallet(wallet);
   }
 
   private void addTill(Customer customer) throws IOException {

@@ -36,7 +36,9 @@ import org.offpay.api.claim.Claim;
 import org.offpay.api.claim.ClaimStanding;
 import org.offpay.api.claim.OpenWriteDetails;
 import org.offpay.api.policy.AllowanceLimits;
+import org.offpay.api.policy.Controls;
 import org.offpay.api.policy.Guarantee;
+import org.offpay.api.policy.LimitProfile;
 import org.offpay.api.policy.VersionedPolicy;
 import org.offpay.api.wallet.AllowancePage.AllowanceUsage;
 import org.offpay.api.wallet.Consistency;
@@ -93,6 +95,7 @@ class RestoreModelTest {
     Path offline = runHistories(backup, /* outdatesOffline= */ seed % 2 == 0);
 
     List<WalletDetails> expected = bank.readWallets();
+    List<List<?>> expectedSettings = bank.readSettings();
     test.getCluster().getServers().stopAll();
 
     try (LocalCluster restored =
@@ -108,8 +111,10 @@ class RestoreModelTest {
       finishRecovery();
       assertTotalsDifferOnlyByListedItems(expected);
       assertThat(bank.readWallets())
-          .usingRecursiveFieldByFieldElementComparatorOnFields("wallet", "status", "publicKey")
+          .usingRecursiveFieldByFieldElementComparatorOnFields(
+              "wallet", "status", "publicKey", "displayName")
           .containsExactlyElementsOf(expected);
+      assertThat(bank.readSettings()).isEqualTo(expectedSettings);
 
       for (WalletDetails wallet : expected) {
         if (wallet.status() == AccountStatus.FROZEN) {
@@ -176,6 +181,13 @@ class RestoreModelTest {
                     .withAllowanceLimits(AllowanceLimits.UNRESTRICTED)
                     .withRetentionMillis(1_000)
                     .withExpiryMarginMillis(1_000L)
+                    .withControls(
+                        new Controls(
+                            ModelBank.APPROVAL_THRESHOLD,
+                            null,
+                            List.of(
+                                new LimitProfile(
+                                    ModelBank.PROFILE, 100_000L, null, null, 100_000L))))
                     .withGuarantee(new Guarantee(guarantee, 70, 1_000_000))));
     TestCluster.waitUntilAsserted(
         () -> assertThat(bank.executeOnce(BankCalls.getCachedPolicy())).isEqualTo(updated));
@@ -290,7 +302,7 @@ class RestoreModelTest {
   /** Any other open call is sent only once, so that {@code claims pay --all} must apply it. */
   private static boolean isLeftToSender(ApiCall<?> call) {
     return call.target()
-        .matches(".*/(deposits|withdrawals|transfers|chargebacks|compensations)(\\?.*)?");
+        .matches(".*/(deposits|withdrawals|transfers|chargebacks|compensations|closures)(\\?.*)?");
   }
 
   private boolean repeatCall(ApiCall<?> call) throws IOException {

@@ -34,6 +34,8 @@ public record Attributed<R>(Attribution attribution, byte[] encodedCommand) impl
           ReplaceKeyByReference.class,
           AddDevice.class,
           RevokeDevice.class,
+          AmendWallet.class,
+          EraseWallet.class,
           CompensateClaim.class,
           PayClaim.class,
           PayCompensatedClaim.class);

@@ -52,6 +52,20 @@ public sealed interface RecordRefusal<R> extends Command<R> {
     }
   }
 
+  /** Refuses an {@link AmendWallet}. */
+  record OfAmendment(AmendWallet command, Reply.Refusal refusal)
+      implements RecordRefusal<ExternalTransaction> {
+    public OfAmendment {
+      Limits.requirePresent("command", command);
+      Limits.requirePresent("refusal", refusal);
+    }
+
+    @Override
+    public int getRequiredFormat() {
+      return EntryFormat.V6;
+    }
+  }
+
   /** Refuses an {@link IssueAllowance}. */
   record OfAllowance(WalletId wallet, VerifiedAuthorization authorization, Reply.Refusal refusal)
       implements RecordRefusal<AllowanceTerms> {

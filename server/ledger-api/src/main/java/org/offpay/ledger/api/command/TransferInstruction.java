@@ -44,4 +44,9 @@ public record TransferInstruction(
   public ExternalTransaction.Kind getKind() {
     return sale == null ? ExternalTransaction.Kind.TRANSFER : ExternalTransaction.Kind.CHARGEBACK;
   }
+
+  public TransferInstruction withRecipient(WalletId id) {
+    return new TransferInstruction(
+        externalReference, amount, id, null, sale, narrative, attribution);
+  }
 }

@@ -46,7 +46,8 @@ public final class FeedCodec {
           FeedEvent.StatusChanged.class,
           FeedEvent.DoubleSpent.class,
           FeedEvent.KeyChanged.class,
-          FeedEvent.DeviceChanged.class);
+          FeedEvent.DeviceChanged.class,
+          FeedEvent.Amended.class);
 
   private FeedCodec() {}
 

@@ -118,6 +118,22 @@ public sealed interface FeedEvent {
   record DeviceChanged(long timeMillis, WalletId wallet, String name, boolean isRevoked)
       implements AccountEvent {}
 
+  /**
+   * The bank changed a setting. {@code value} is a profile's name, or empty: it is never personal.
+   */
+  record Amended(long timeMillis, WalletId wallet, Change change, String value)
+      implements AccountEvent {
+    /** Archives store the names. */
+    public enum Change {
+      NAME_CHANGE,
+      PROFILE_CHANGE,
+      SALES_BLOCK,
+      SALES_UNBLOCK,
+      CLOSURE,
+      ERASURE
+    }
+  }
+
   /** The first copy of a payment that was rejected because another payment has its serial. */
   record DoubleSpent(long timeMillis, byte[] signedPayment) implements AccountEvent {
     @Override

@@ -10,6 +10,8 @@ import org.offpay.ledger.api.ShardRequest;
 public sealed interface Query<R> extends ShardRequest<R>
     permits ReadWallet,
         ReadRecipient,
+        ListHeldTransactions,
+        ReadWalletSettings,
         CheckAccountEvents,
         CheckHasDeposits,
         ReadSyncState,

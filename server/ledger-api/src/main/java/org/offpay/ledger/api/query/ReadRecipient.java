@@ -11,8 +11,17 @@ public record ReadRecipient(WalletId wallet) implements Query<ReadRecipient.Resu
     Limits.requirePresent("wallet", wallet);
   }
 
-  /** A registered wallet, and the snapshot epoch of its shard. */
-  public record Result(WalletId wallet, String externalReference, long snapshotEpoch) {
+  /**
+   * A registered wallet, and the snapshot epoch of its shard.
+   *
+   * @param maxCredit what its limit on the balance leaves
+   */
+  public record Result(
+      WalletId wallet,
+      String externalReference,
+      long snapshotEpoch,
+      long maxCredit,
+      boolean isClosed) {
     public Result {
       Limits.requireShard("the recipient's shard", Limits.requirePresent("wallet", wallet).shard());
       Limits.requireText("external_reference", externalReference);

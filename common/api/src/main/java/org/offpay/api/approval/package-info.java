@@ -1,0 +1,2 @@
+/** Transactions that need a second person. */
+package org.offpay.api.approval;

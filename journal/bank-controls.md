@@ -1,0 +1,39 @@
+# Approvals, limits and the life of an account
+
+## Where the controls are enforced
+
+| Option | Why not |
+|---|---|
+| On the gateway, from its copy of the policy | A top-up would need the wallet's profile in the gateway's read, a balance limit would not be atomic, and a gateway of 0.7.0 would bypass all of it |
+| A setting that a gateway sends to every shard | A shard that is down, added or restored would miss it |
+| Part of the policy, which each leader copies to its shard along with the expiry margin (chosen) | An update waits up to 4 s for the shards, so that the caller's next request meets it |
+
+A wallet's profile, sales block and closure are one row. A resident account caches them as a code in six spare bits of its status byte, and a shard without
+such rows skips even that. Only a limit on daily loads costs a top-up a row. It covers any 24 hours, which needs no time zone: replicas on different JDKs could disagree about one.
+
+No limit is checked when a payment settles. The limit on one payment is written into the allowance, which is what a seller checks.
+
+## The second person
+
+The first design counted the same request from another name as its approval, which would have suited imports. But two instances of a core system that fail over
+would approve each other. So an approval is its own request. The shard holds the transaction inside `applyOnce`, so a repetition, a rejection and an approval are ordered by one log.
+The approval is stored before the transaction is sent again: if the gateway then crashes, any repetition applies it.
+
+## Closing
+
+A ledger command that swept "the balance" would sweep another amount when it is repeated after a restore, because repetitions come in any order. The sweep is therefore
+an ordinary withdrawal of an amount that the gateway has read, and needs no rule of its own in approvals, the audit or a restore. "Closed and empty" is not stored either, since a
+sale that was accepted offline can arrive at any time.
+
+Two more rules come from the order of repetitions. In a recovery period a deposit above a limit stays open instead of being refused, because the withdrawal that made room
+may come later. And a closure that is applied in that period refuses no credit until its end.
+
+## Erasure
+
+Deleting the registration would let a repeated import register the customer again and credit her opening balance twice, and would answer a repeated deposit with `not_found`.
+So the row stays under a digest of the reference. The archive is immutable, which is why a name is in no event.
+
+## The block on sales
+
+A sale is offline, so only the seller's phone can refuse it. Withholding the payee certificate would not help, as the phone has one, and a deny list of payees would
+need a change of every payer's phone.

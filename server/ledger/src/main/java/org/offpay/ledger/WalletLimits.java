@@ -1,0 +1,195 @@
+package org.offpay.ledger;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.offpay.ledger.api.Cbor;
+import org.offpay.ledger.api.RefusalCode;
+import org.offpay.ledger.api.RefusalException;
+import org.offpay.ledger.api.ShardControls;
+import org.offpay.ledger.store.RowStore;
+import org.offpay.protocol.WalletId;
+
+/**
+ * Enforces the bank's limits where money enters a wallet from the bank, or enters escrow. No
+ * payment is checked here: a seller accepts it offline against its allowance, which has the limits
+ * already.
+ */
+final class WalletLimits {
+  private static final long HOUR_MILLIS = TimeUnit.HOURS.toMillis(1);
+  private static final long DAY_MILLIS = TimeUnit.DAYS.toMillis(1);
+
+  /** The loads of one hour, dated by the last of them, so that a wallet has at most 25. */
+  record Load(long timeMillis, long amount) {}
+
+  private final RowStore rows;
+  private final ShardClock clock;
+  private final SettingsRows settings;
+  private final OpenWrites openWrites;
+  private final ToLongFunction<WalletId> fundsReader;
+  private ShardControls controls = ShardControls.NONE;
+  private Map<String, ShardControls.Profile> profilesByName = Map.of();
+
+  /** {@code fundsReader} returns a wallet's balance plus its escrow. */
+  WalletLimits(
+      RowStore rows,
+      ShardClock clock,
+      SettingsRows settings,
+      OpenWrites openWrites,
+      ToLongFunction<WalletId> fundsReader) {
+    this.rows = rows;
+    this.clock = clock;
+    this.settings = settings;
+    this.openWrites = openWrites;
+    this.fundsReader = fundsReader;
+    adoptControls(Rows.read(rows, Table.CONTROLS.createKey(), ShardControls.class));
+  }
+
+  void replaceControls(@Nullable ShardControls next) {
+    if (next != null) {
+      rows.put(Table.CONTROLS.createKey(), Cbor.encode(next));
+    } else if (rows.get(Table.CONTROLS.createKey()) != null) {
+      rows.delete(Table.CONTROLS.createKey());
+    }
+    adoptControls(next);
+  }
+
+  long getApprovalThreshold() {
+    return controls.approvalThreshold();
+  }
+
+  boolean hasProfile(String name) {
+    return name.equals(ShardControls.DEFAULT_PROFILE) || profilesByName.containsKey(name);
+  }
+
+  /** A wallet whose profile the policy no longer has gets the default one. */
+  ShardControls.Profile getProfile(WalletId wallet) {
+    return selectProfile(settings.getRestrictions(wallet));
+  }
+
+  void requireDepositable(WalletId wallet, long amount) {
+    requireWithin(
+        amount, controls.maxDeposit(), "amount", "max_deposit", RefusalCode.LIMIT_EXCEEDED);
+    requireCreditable(wallet, amount, computeMaxCredit(wallet), isClosedForCredits(wallet));
+  }
+
+  static void requireCreditable(WalletId wallet, long amount, long maxCredit, boolean isClosed) {
+    if (isClosed) {
+      throw createClosedRefusal(wallet);
+    }
+    if (amount > maxCredit) {
+      throw new RefusalException(
+          RefusalCode.LIMIT_EXCEEDED,
+          "in minor units, amount %d exceeds the %d that max_balance leaves for wallet %s"
+              .formatted(amount, maxCredit, wallet));
+    }
+  }
+
+  long computeMaxCredit(WalletId wallet) {
+    long maxBalance = getProfile(wallet).maxBalance();
+    return maxBalance == ShardControls.UNLIMITED
+        ? maxBalance
+        : Math.max(0, maxBalance - fundsReader.applyAsLong(wallet));
+  }
+
+  /** A closure that is repeated after a restore can precede the lost credits that it swept. */
+  boolean isClosedForCredits(WalletId wallet) {
+    return settings.getRestrictions(wallet).isClosed()
+        && !(openWrites.isRecovering()
+            && settings.readRow(wallet).closureSerialFloor()
+                == openWrites.restore().getPoint().serialFloor());
+  }
+
+  /**
+   * Checks a new allowance, and returns the profile that applies to it.
+   *
+   * @param escrowReader called only if the profile limits the escrow
+   */
+  ShardControls.Profile checkLoad(
+      WalletId wallet, long ceiling, ToLongFunction<WalletId> escrowReader) {
+    SettingsRows.Restrictions restrictions = settings.getRestrictions(wallet);
+    if (restrictions.isClosed()) {
+      throw createClosedRefusal(wallet);
+    }
+    ShardControls.Profile profile = selectProfile(restrictions);
+    if (profile.maxDailyLoad() != ShardControls.UNLIMITED) {
+      // A phone answers LIMIT_EXCEEDED by unloading, which would not help.
+      requireWithin(
+          ceiling + listRecentLoads(wallet).stream().mapToLong(Load::amount).sum(),
+          profile.maxDailyLoad(),
+          "the sum of the loads in 24 hours",
+          "max_daily_load",
+          RefusalCode.POLICY_VIOLATION);
+    }
+    if (profile.maxEscrow() != ShardControls.UNLIMITED) {
+      requireWithin(
+          ceiling + escrowReader.applyAsLong(wallet),
+          profile.maxEscrow(),
+          "the wallet's escrow",
+          "max_escrow",
+          RefusalCode.LIMIT_EXCEEDED);
+    }
+    return profile;
+  }
+
+  void recordLoad(WalletId wallet, long ceiling, ShardControls.Profile profile) {
+    if (profile.maxDailyLoad() == ShardControls.UNLIMITED) {
+      return;
+    }
+    long nowMillis = clock.getTimeMillis();
+    List<Load> loads = new ArrayList<>();
+    long hourAmount = ceiling;
+    for (Load load : listRecentLoads(wallet)) {
+      if (load.timeMillis() / HOUR_MILLIS == nowMillis / HOUR_MILLIS) {
+        hourAmount += load.amount();
+      } else {
+        loads.add(load);
+      }
+    }
+    loads.add(new Load(nowMillis, hourAmount));
+    rows.put(Table.RECENT_LOADS.createKey(wallet.value()), Cbor.encode(loads));
+  }
+
+  private List<Load> listRecentLoads(WalletId wallet) {
+    Load[] stored = Rows.read(rows, Table.RECENT_LOADS.createKey(wallet.value()), Load[].class);
+    return stored == null
+        ? List.of()
+        : Stream.of(stored)
+            .filter(load -> load.timeMillis() > clock.getTimeMillis() - DAY_MILLIS)
+            .toList();
+  }
+
+  private ShardControls.Profile selectProfile(SettingsRows.Restrictions restrictions) {
+    ShardControls.Profile profile = profilesByName.get(restrictions.limitProfile());
+    return profile != null
+        ? profile
+        : profilesByName.getOrDefault(ShardControls.DEFAULT_PROFILE, ShardControls.Profile.NONE);
+  }
+
+  private void adoptControls(@Nullable ShardControls next) {
+    controls = requireNonNullElse(next, ShardControls.NONE);
+    profilesByName = new HashMap<>();
+    controls.profiles().forEach(profile -> profilesByName.put(profile.name(), profile));
+  }
+
+  private static void requireWithin(
+      long value, long limit, String valueName, String limitName, RefusalCode code) {
+    if (value > limit) {
+      throw new RefusalException(
+          code,
+          "in minor units, %s would be %d, which exceeds %s %d"
+              .formatted(valueName, value, limitName, limit));
+    }
+  }
+
+  private static RefusalException createClosedRefusal(WalletId wallet) {
+    return new RefusalException(RefusalCode.POLICY_VIOLATION, "wallet " + wallet + " is closed");
+  }
+}
