@@ -12,6 +12,10 @@ tests:
       - { series: 'offpay_shard_outbox_age_seconds{shard="2"}', values: 1+0x10 }
       - { series: 'offpay_shard_caught_up{shard="2"}', values: 1+0x10 }
       - { series: 'offpay_shard_zone_risk{shard="2"}', values: 0+0x10 }
+      - { series: 'offpay_shard_live_zone_risk{shard="2"}', values: 0+0x7 1 1 1 }
+      - { series: 'offpay_healing_shards{state="moving"}', values: 2+0x10 }
+      - { series: 'offpay_healing_shards{state="blocked"}', values: 0+0x10 }
+      - { series: 'offpay_healing_paused', values: 1+0x10 }
       - { series: 'offpay_shard_avoided{shard="2",cause="disk"}', values: 0+0x10 }
       - { series: 'offpay_gateway_spool_age_seconds', values: 5+0x10 }
       - { series: 'offpay_shard_expiry_lag_seconds{shard="2"}', values: 600+0x10 }
@@ -99,6 +103,21 @@ tests:
           - { labels: '{alertname="OffpayBatchVerificationFailed"}', value: 1 }
           - { labels: '{alertname="OffpayAuditMismatch"}', value: 1 }
           - { labels: '{alertname="OffpayAuditOverdue"}', value: 1 }
+
+  - name: a node stays down while healing is paused or blocked
+    interval: 1m
+    input_series:
+      - { series: 'offpay_shard_zone_risk{shard="2"}', values: 0+0x730 }
+      - { series: 'offpay_shard_live_zone_risk{shard="2"}', values: 1+0x730 }
+      - { series: 'offpay_healing_shards{state="blocked"}', values: 1+0x730 }
+      - { series: 'offpay_healing_paused', values: 1+0x730 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing",alertname=~"OffpayHealing.*|.*Zone"})
+        eval_time: 725m
+        exp_samples:
+          - { labels: '{alertname="OffpayShardDependsOnZone"}', value: 1 }
+          - { labels: '{alertname="OffpayHealingBlocked"}', value: 1 }
+          - { labels: '{alertname="OffpayHealingPaused"}', value: 1 }
 
   - name: a backup follower that has stopped
     interval: 1m

@@ -25,11 +25,26 @@ groups:
           summary: "The replica of shard {{ $labels.shard }} on {{ $labels.instance }} has not caught up."
 
       - alert: OffpayShardDependsOnZone
-        expr: max by (shard) (offpay_shard_zone_risk) == 1
+        expr: max by (shard) (offpay_shard_zone_risk) == 1 or max by (shard) (offpay_shard_live_zone_risk) == 1
         for: 5m
         labels: { severity: warning }
         annotations:
           summary: "The loss of one zone would stop shard {{ $labels.shard }}. 'offpay status' names the zone."
+
+      - alert: OffpayHealingBlocked
+        expr: max(offpay_healing_shards{state="blocked"}) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "No node can take the failed replicas of {{ $value }} shards. 'offpay status' says why."
+
+      - alert: OffpayHealingPaused
+        # The range bridges a change of shard 0's leader.
+        expr: max(max_over_time(offpay_healing_paused[5m])) == 1
+        for: 12h
+        labels: { severity: warning }
+        annotations:
+          summary: "Healing has been paused for 12 hours. Run 'offpay healing resume'."
 
       - alert: OffpayNodeAvoided
         # The range bridges the returns of a node whose fault comes and goes.

@@ -23,6 +23,7 @@ import org.offpay.cluster.config.Topology.Shard;
 import org.offpay.ledger.api.query.ReadShard;
 import org.offpay.ledgerclient.LedgerClient;
 import org.offpay.ledgerclient.document.DocumentWatcher.Versioned;
+import org.offpay.ledgerclient.placement.ShardStatus;
 import org.offpay.ledgerclient.shard.NodeStatus;
 import org.offpay.transport.Futures;
 
@@ -101,7 +102,7 @@ public final class ClusterAdmin implements AutoCloseable {
         current.version(),
         servers.join(),
         shards,
-        ClusterStatus.describeZoneRisks(current.value()));
+        ClusterStatus.describeZoneRisks(current.value(), shards));
   }
 
   /**
@@ -147,12 +148,9 @@ public final class ClusterAdmin implements AutoCloseable {
   }
 
   public List<NodeStatus> readNodeStatuses(List<Integer> nodeIds) {
-    List<CompletableFuture<Optional<NodeStatus>>> reports =
-        nodeIds.stream()
-            .map(ledger.getShardClient()::getNodeStatus)
-            .map(report -> report.handle((status, unreachable) -> Optional.ofNullable(status)))
-            .toList();
-    return Futures.collectResults(reports).join().stream().flatMap(Optional::stream).toList();
+    return Futures.collectSuccesses(
+            nodeIds.stream().map(ledger.getShardClient()::getNodeStatus).toList())
+        .join();
   }
 
   public ClusterStatus waitUntilHealthy(Duration timeout) {

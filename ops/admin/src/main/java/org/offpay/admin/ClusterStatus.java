@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.offpay.cluster.config.Address;
 import org.offpay.cluster.config.Topology;
 import org.offpay.cluster.config.Zones;
+import org.offpay.ledgerclient.placement.ShardStatus;
 
 /**
  * What the servers of a cluster report about themselves, compared with its topology.
@@ -32,22 +33,35 @@ public record ClusterStatus(
   public record ServerStatus(
       String name, Address address, @Nullable String zone, @Nullable String problem) {}
 
-  static List<String> describeZoneRisks(Topology topology) {
-    Map<String, List<Integer>> shardIdsByZone = new TreeMap<>();
+  static List<String> describeZoneRisks(Topology topology, List<ShardStatus> shards) {
+    Map<String, List<Integer>> misplacedIdsByZone = new TreeMap<>();
+    Map<String, List<Integer>> degradedIdsByZone = new TreeMap<>();
     for (Topology.Shard shard : topology.shards()) {
       Zones.findMajorityZone(topology, shard)
-          .ifPresent(
-              zone ->
-                  shardIdsByZone
-                      .computeIfAbsent(zone, unused -> new ArrayList<>())
-                      .add(shard.id()));
+          .ifPresent(zone -> addShard(misplacedIdsByZone, zone, shard.id()));
     }
-    return shardIdsByZone.entrySet().stream()
-        .map(
-            zone ->
-                "the loss of zone %s would stop shards %s: run 'offpay topology rebalance' with nodes in three zones"
-                    .formatted(zone.getKey(), zone.getValue()))
-        .toList();
+    for (ShardStatus shard : shards) {
+      int shardId = shard.placement().id();
+      shard.listCriticalZones(topology).stream()
+          .filter(zone -> !misplacedIdsByZone.getOrDefault(zone, List.of()).contains(shardId))
+          .forEach(zone -> addShard(degradedIdsByZone, zone, shardId));
+    }
+    List<String> risks = new ArrayList<>();
+    misplacedIdsByZone.forEach(
+        (zone, shardIds) ->
+            risks.add(
+                "the loss of zone %s would stop shards %s: they need running nodes in three zones, and healing or 'offpay topology rebalance'"
+                    .formatted(zone, shardIds)));
+    degradedIdsByZone.forEach(
+        (zone, shardIds) ->
+            risks.add(
+                "the loss of zone %s would stop shards %s, until their other replicas are current"
+                    .formatted(zone, shardIds)));
+    return risks;
+  }
+
+  private static void addShard(Map<String, List<Integer>> idsByZone, String zone, int shardId) {
+    idsByZone.computeIfAbsent(zone, unused -> new ArrayList<>()).add(shardId);
   }
 
   /** Returns the problems, and then the zone risks, which waiting does not end. */

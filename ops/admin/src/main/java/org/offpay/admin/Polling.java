@@ -29,25 +29,6 @@ public final class Polling {
   }
 
   /**
-   * As {@link #waitForValue}, but {@code timeout} starts again whenever the problem changes, so a
-   * problem that states its progress is awaited for as long as it progresses.
-   */
-  public static <T> T waitWhileProgressing(
-      Duration timeout, Supplier<T> readValue, Function<T, Optional<String>> findProblem) {
-    T value = readValue.get();
-    while (findProblem.apply(value).isPresent()) {
-      Optional<String> previous = findProblem.apply(value);
-      sleepInterval(value);
-      value =
-          waitForValue(
-              timeout,
-              readValue,
-              polled -> findProblem.apply(polled).filter(previous.get()::equals));
-    }
-    return value;
-  }
-
-  /**
    * Returns the first result of {@code readValue} that {@code isFinal}, or the last within {@code
    * timeout}.
    */
@@ -62,7 +43,7 @@ public final class Polling {
     }
   }
 
-  private static <T> void sleepInterval(T lastValue) {
+  static <T> void sleepInterval(T lastValue) {
     try {
       Thread.sleep(INTERVAL_MILLIS);
     } catch (InterruptedException e) {

@@ -9,6 +9,7 @@ import org.offpay.cluster.config.Topology;
 import org.offpay.ledgerclient.admin.NodeAdminClient;
 import org.offpay.ledgerclient.admin.RecoveryConsent;
 import org.offpay.ledgerclient.admin.RecoveryWait;
+import org.offpay.ledgerclient.placement.ShardStatus;
 import org.offpay.ledgerclient.shard.ReplicaRole;
 import org.offpay.ledgerclient.shard.ReplicaStatus;
 import org.offpay.ledgerclient.shard.ShardClient;

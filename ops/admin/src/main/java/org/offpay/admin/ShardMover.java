@@ -4,16 +4,14 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import org.offpay.admin.provision.ShardPlacement;
+import org.apache.commons.io.function.IORunnable;
+import org.jspecify.annotations.Nullable;
 import org.offpay.cluster.config.Topology;
 import org.offpay.cluster.config.Topology.Node;
 import org.offpay.cluster.config.Topology.Shard;
@@ -29,6 +27,10 @@ import org.offpay.ledger.api.query.CheckAccountEvents;
 import org.offpay.ledger.api.query.ListFeedConsumers;
 import org.offpay.ledger.api.query.ReadRestoreStatus;
 import org.offpay.ledgerclient.document.ClusterDocuments;
+import org.offpay.ledgerclient.placement.ClusterLoad;
+import org.offpay.ledgerclient.placement.ShardMove;
+import org.offpay.ledgerclient.placement.ShardPlacement;
+import org.offpay.ledgerclient.placement.ShardStatus;
 import org.offpay.ledgerclient.shard.NodeStatus;
 
 /**
@@ -36,23 +38,26 @@ import org.offpay.ledgerclient.shard.NodeStatus;
  * leaves, so redundancy never drops. Repeating an interrupted operation completes it.
  */
 public final class ShardMover {
-  private static final Duration STALLED_STEP_TIMEOUT = Duration.ofMinutes(30);
   private static final Duration BLOCKED_STEP_TIMEOUT = Duration.ofSeconds(30);
-  private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(15);
   private static final long COMMAND_TIMEOUT_MILLIS = 60_000;
 
   private final ClusterAdmin admin;
+  private final HealingOperations healing;
   private final Consumer<String> progressListener;
 
   public ShardMover(ClusterAdmin admin, Consumer<String> progressListener) {
     this.admin = admin;
+    healing = new HealingOperations(admin);
     this.progressListener = progressListener;
   }
 
   /** Spreads the replicas and leaders over all nodes and zones. */
   public void rebalanceShards() throws IOException {
-    Topology topology = cancelBlockedMoves();
-    balanceShards(topology, topology.nodes(), Set.of());
+    healing.runWithoutHealing(
+        () -> {
+          Topology topology = cancelBlockedMoves();
+          balanceShards(topology, listAvailableNodes(topology), Set.of());
+        });
   }
 
   /**
@@ -64,10 +69,13 @@ public final class ShardMover {
     Limits.requireRange(
         "shard count", shardCount, topology.shards().size(), Limits.MAX_SHARD_COUNT);
     ShardHistory history = new ShardHistory(admin.getDirectory().requireOfflineDirectory());
-    Topology placed = cancelBlockedMoves();
-    applyPlacement(
-        placed,
-        ShardPlacement.addShards(placed.nodes(), placed.shards(), shardCount, getReplicaCount()));
+    healing.runWithoutHealing(
+        () -> {
+          Topology placed = cancelBlockedMoves();
+          applyPlacement(
+              createPlacement(placed, listAvailableNodes(placed))
+                  .addShards(shardCount, getReplicaCount()));
+        });
 
     // Balance reads must include a new shard's outbox before it can hold a payer.
     for (int shardId = 0; shardId < shardCount; shardId++) {
@@ -132,7 +140,18 @@ public final class ShardMover {
     return admin.getLedger().callShard(shardId, request, COMMAND_TIMEOUT_MILLIS).join();
   }
 
-  void drainNode(Node node) throws IOException {
+  /**
+   * Moves all replicas off {@code node}, and runs {@code removal} before healing can return one.
+   */
+  void drainNode(Node node, IORunnable removal) throws IOException {
+    healing.runWithoutHealing(
+        () -> {
+          drainNode(node);
+          removal.run();
+        });
+  }
+
+  private void drainNode(Node node) throws IOException {
     Topology topology = cancelBlockedMoves();
     List<Node> remainingNodes =
         topology.nodes().stream().filter(other -> !other.equals(node)).toList();
@@ -159,148 +178,106 @@ public final class ShardMover {
 
     for (Shard shard : topology.shards()) {
       ShardStatus status = ShardStatus.fromReports(shard, nodes);
-      Integer leaderId = status.leaderId();
-      if (leaderId != null && !status.listFailedNewNodes().isEmpty()) {
-        List<Integer> memberIds = status.findLeader().orElseThrow().memberIds();
-        applyStep(new Shard(shard.id(), memberIds, leaderId, shard.state()));
+      if (status.listJoiningNodes().stream().anyMatch(status::isDown)) {
+        Shard members = ShardMove.findCancellation(status).orElseThrow();
+        publishShard(shard, members);
+        moveShard(members);
       }
     }
     return admin.fetchTopology();
   }
 
+  /** Omits the nodes that healing has emptied and that are still down. */
+  private List<Node> listAvailableNodes(Topology topology) {
+    Set<Integer> deadIds =
+        findUnreachable(
+            healing.readSettings().vacatedNodeIds().stream()
+                .filter(nodeId -> topology.findNode(nodeId).isPresent())
+                .filter(nodeId -> topology.getShardsOn(nodeId).isEmpty())
+                .toList());
+    return topology.nodes().stream().filter(node -> !deadIds.contains(node.id())).toList();
+  }
+
   private void balanceShards(Topology current, List<Node> nodes, Set<Integer> unreachableIds)
       throws IOException {
     applyPlacement(
-        current,
-        ShardPlacement.placeShards(
-            nodes,
-            current.shards(),
-            current.shards().size(),
-            getReplicaCount(),
-            ShardState.JOINING,
-            unreachableIds));
+        createPlacement(current, nodes).balanceShards(getReplicaCount(), unreachableIds));
   }
 
-  private void applyPlacement(Topology current, List<Shard> targets) throws IOException {
+  private ShardPlacement createPlacement(Topology current, List<Node> nodes) {
+    return new ShardPlacement(
+        nodes, current.shards(), readLoad(current.nodes().stream().map(Node::id).toList()));
+  }
+
+  private ClusterLoad readLoad(List<Integer> nodeIds) {
+    return ClusterLoad.readLoad(admin.getLedger().getShardClient(), nodeIds).join();
+  }
+
+  private void applyPlacement(List<Shard> targets) throws IOException {
     for (Shard target : targets) {
-      if (target.id() < current.shards().size()) {
-        moveShard(current, target);
+      Topology topology = admin.fetchTopology();
+      if (target.id() < topology.shards().size()) {
+        requireReachable(ShardMove.listMissing(target, topology.getShard(target.id())));
       } else {
         requireReachable(target.replicas());
-        applyStep(target);
+        publishShard(null, target);
+      }
+      moveShard(target);
+    }
+  }
+
+  private void moveShard(Shard target) throws IOException {
+    ShardMove move = new ShardMove(target, BLOCKED_STEP_TIMEOUT);
+    long previousNanos = System.nanoTime();
+    while (true) {
+      ShardStatus status = admin.readShardStatus(target.id());
+      ClusterLoad load = readLoad(List.copyOf(status.replicas().keySet()));
+      long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - previousNanos);
+      previousNanos += TimeUnit.MILLISECONDS.toNanos(elapsedMillis);
+      ShardMove.Step step =
+          move.selectStep(admin.getLedger().getTopology(), status, load, elapsedMillis);
+      if (step instanceof ShardMove.Finish) {
+        return;
+      } else if (step instanceof ShardMove.Fail failure) {
+        throw new IllegalStateException(failure.reason());
+      } else if (step instanceof ShardMove.Publish publish) {
+        publishShard(status.placement(), publish.placement());
+      } else {
+        Polling.sleepInterval(step);
       }
     }
   }
 
-  private void moveShard(Topology topology, Shard target) throws IOException {
-    Shard current = topology.getShard(target.id());
-    requireReachable(listMissing(target, current));
-    while (!listMissing(target, current).isEmpty()) {
-      List<Integer> nodeIds = new ArrayList<>(current.replicas());
-      List<Integer> leavingIds = listMissing(current, target);
-      int addedId = selectByZone(topology, listMissing(target, current), leavingIds);
-      // A sole replica stays until its successor has found the group through it.
-      if (nodeIds.size() > 1 && !leavingIds.isEmpty()) {
-        nodeIds.remove(Integer.valueOf(selectByZone(topology, leavingIds, List.of(addedId))));
-      }
-      int leaderId = moveLeadership(current, nodeIds);
-      nodeIds.add(addedId);
-      current =
-          new Shard(target.id(), nodeIds.stream().sorted().toList(), leaderId, target.state());
-      applyStep(current);
-      waitForStep(
-          target.id(),
-          status -> {
-            if (!status.replicas().containsKey(addedId)) {
-              requireReachable(List.of(addedId));
-            }
-            return status.findReplicaProblem(addedId, 0);
-          });
-      if (target.id() == 0) {
-        waitForTopologyPolls();
-      }
-    }
-    moveLeadership(current, target.replicas());
-    applyStep(target);
-  }
-
-  /** Returns the replicas of {@code shard} that {@code other} lacks. */
-  private static List<Integer> listMissing(Shard shard, Shard other) {
-    return shard.replicas().stream().filter(nodeId -> !other.replicas().contains(nodeId)).toList();
-  }
-
-  /** Prefers a candidate in a partner's zone, so that an exchange keeps the spread over zones. */
-  private static int selectByZone(
-      Topology topology, List<Integer> candidateIds, List<Integer> partnerIds) {
-    List<String> zones =
-        partnerIds.stream().map(nodeId -> topology.getNode(nodeId).zone()).toList();
-    return candidateIds.stream()
-        .filter(nodeId -> zones.contains(topology.getNode(nodeId).zone()))
-        .findFirst()
-        .orElse(candidateIds.get(0));
-  }
-
-  /**
-   * Returns a preferred leader among {@code stayingIds}, and gives it time to take over: clients
-   * look for the leader among the replicas in the topology. A leader that remains resigns when it
-   * leaves.
-   */
-  private int moveLeadership(Shard shard, List<Integer> stayingIds) throws IOException {
-    if (stayingIds.contains(shard.preferredLeader())) {
-      return shard.preferredLeader();
-    }
-    ShardStatus status = admin.readShardStatus(shard.id());
-    int leaderId =
-        stayingIds.stream()
-            .filter(nodeId -> status.findReplicaProblem(nodeId, 0).isEmpty())
-            .findFirst()
-            .orElse(stayingIds.get(0));
-    publishShard(new Shard(shard.id(), shard.replicas(), leaderId, shard.state()));
-    Polling.pollValue(
-        HANDOVER_TIMEOUT,
-        () -> admin.readShardStatus(shard.id()),
-        polled -> polled.leaderId() != null && stayingIds.contains(polled.leaderId()));
-    return leaderId;
-  }
-
-  /** Lets running servers learn of shard 0's new replicas from its old ones, without an outage. */
+  /** Lets every running server learn the current topology. */
   private static void waitForTopologyPolls() {
     new CompletableFuture<Boolean>()
         .completeOnTimeout(true, 2 * ClusterDocuments.POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)
         .join();
   }
 
-  /** Publishes the placement of one shard, and waits until its Raft group has those members. */
-  private void applyStep(Shard shard) throws IOException {
-    publishShard(shard);
-    waitForStep(shard.id(), ShardStatus::findMoveProblem);
-  }
-
   /**
-   * Waits while a catch-up progresses, but fails soon if the shard lacks a leader or its new node.
+   * Changes nothing if another process has changed the shard meanwhile.
+   *
+   * @param expected null for a new shard
    */
-  private void waitForStep(int shardId, Function<ShardStatus, Optional<String>> findProblem) {
-    Polling.waitWhileProgressing(
-        STALLED_STEP_TIMEOUT,
-        () ->
-            Polling.waitForValue(
-                BLOCKED_STEP_TIMEOUT,
-                () -> admin.readShardStatus(shardId),
-                ShardStatus::findMoveBlocker),
-        findProblem);
-  }
-
-  private void publishShard(Shard shard) throws IOException {
-    if (!admin.fetchTopology().shards().contains(shard)) {
-      progressListener.accept(
-          "shard %d: %s on nodes %s, led by node %d"
-              .formatted(
-                  shard.id(),
-                  shard.state() == ShardState.ACTIVE ? "active" : "joining",
-                  shard.replicas(),
-                  shard.preferredLeader()));
-      admin.updateTopology(topology -> replaceShard(topology, shard));
-    }
+  private void publishShard(@Nullable Shard expected, Shard shard) throws IOException {
+    progressListener.accept(
+        "shard %d: %s on nodes %s, led by node %d"
+            .formatted(
+                shard.id(),
+                shard.state() == ShardState.ACTIVE ? "active" : "joining",
+                shard.replicas(),
+                shard.preferredLeader()));
+    admin.updateTopology(
+        topology -> {
+          List<Shard> shards = new ArrayList<>(topology.shards());
+          if (shard.id() == shards.size()) {
+            shards.add(shard);
+          } else if (shards.get(shard.id()).equals(expected)) {
+            shards.set(shard.id(), shard);
+          }
+          return topology.withShards(shards);
+        });
   }
 
   private void requireReachable(List<Integer> nodeIds) {
@@ -322,19 +299,6 @@ public final class ShardMover {
 
   private int getReplicaCount() {
     return admin.getDirectory().readConfig().replicaCount();
-  }
-
-  private static Topology replaceShard(Topology topology, Shard shard) {
-    // Nodes without a current member among them could not find the Raft group.
-    if (shard.id() < topology.shards().size()
-        && Collections.disjoint(topology.getShard(shard.id()).replicas(), shard.replicas())) {
-      throw new IllegalStateException(
-          "another command has moved shard " + shard.id() + ": repeat this one");
-    }
-    List<Shard> shards = new ArrayList<>(topology.shards());
-    shards.removeIf(other -> other.id() == shard.id());
-    shards.add(shard.id(), shard);
-    return topology.withShards(shards);
   }
 
   private static int getMinReplicaCount(Topology topology) {

@@ -10,6 +10,7 @@ import org.offpay.admin.PendingFoundings.Founding;
 import org.offpay.ledgerclient.admin.NodeAdminClient;
 import org.offpay.ledgerclient.admin.RecoveryConsent;
 import org.offpay.ledgerclient.admin.RecoveryWait;
+import org.offpay.ledgerclient.placement.ShardStatus;
 import org.offpay.ledgerclient.shard.ReplicaRole;
 
 /**

@@ -171,11 +171,12 @@ public final class TopologyEditor {
       RevocationPropagation.waitForNodes(admin.getLedger(), admin.getLedger().getTopologyWatcher());
       return;
     }
-    UnaryOperator<Topology> change;
     if (server.isNode()) {
       Node node = current.getNode(server.index());
-      mover.drainNode(node);
-      change = topology -> topology.withNodes(remove(topology.nodes(), node));
+      mover.drainNode(
+          node,
+          () ->
+              deleteServer(server, topology -> topology.withNodes(remove(topology.nodes(), node))));
     } else {
       Gateway gateway = current.getGateway(server.index());
       if (current.gateways().size() == 1) {
@@ -186,8 +187,12 @@ public final class TopologyEditor {
         requireEmptySpool(gateway);
       }
 
-      change = topology -> topology.withGateways(remove(topology.gateways(), gateway));
+      deleteServer(server, topology -> topology.withGateways(remove(topology.gateways(), gateway)));
     }
+  }
+
+  private void deleteServer(ServerId server, UnaryOperator<Topology> change) throws IOException {
+    List<String> serialNumbers = authority.listSerialNumbers(server.toString());
     if (isKeyRecipient(server)) {
       new KeyOperations(admin).updateRing(editor -> editor.removeRecipient(server.toString()));
     }

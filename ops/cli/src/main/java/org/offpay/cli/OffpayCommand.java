@@ -6,6 +6,7 @@ import org.offpay.cli.bench.BenchCommand;
 import org.offpay.cli.cluster.BackupCommand;
 import org.offpay.cli.cluster.ClusterCommand;
 import org.offpay.cli.cluster.ExpiryCommand;
+import org.offpay.cli.cluster.HealingCommand;
 import org.offpay.cli.cluster.InitCommand;
 import org.offpay.cli.cluster.MonitoringCommand;
 import org.offpay.cli.cluster.OverrideRecoveryCommand;
@@ -40,6 +41,7 @@ import picocli.CommandLine.HelpCommand;
       MonitoringCommand.class,
       BackupCommand.class,
       OverrideRecoveryCommand.class,
+      HealingCommand.class,
       ExpiryCommand.class,
       BankCommand.class,
       AuditCommand.class,

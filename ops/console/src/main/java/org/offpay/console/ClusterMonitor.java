@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 import org.offpay.admin.ClusterAdmin;
 import org.offpay.admin.ClusterStatus;
 import org.offpay.admin.ExpiryOperations;
+import org.offpay.admin.HealingOperations;
 import org.offpay.api.Currency;
 import org.offpay.api.policy.StoredPolicy;
 import org.offpay.api.snapshot.AuditResult;
@@ -169,9 +170,11 @@ final class ClusterMonitor implements AutoCloseable {
         new Overview(
             timeMillis,
             clusterId,
-            Stream.concat(
-                    status.listProblemsAndRisks().stream(),
-                    new ExpiryOperations(admin).listNotices(status).stream())
+            Stream.of(
+                    status.listProblemsAndRisks(),
+                    new ExpiryOperations(admin).listNotices(status),
+                    new HealingOperations(admin).listNotices(status.shards().get(0)))
+                .flatMap(List::stream)
                 .toList(),
             status,
             List.copyOf(samples),

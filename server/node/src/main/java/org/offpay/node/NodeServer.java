@@ -31,6 +31,7 @@ import org.offpay.ledgerclient.admin.PacketCopyExport;
 import org.offpay.ledgerclient.document.DocumentWatcher;
 import org.offpay.ledgerclient.document.TopologyAnnouncer;
 import org.offpay.ledgerclient.shard.ShardServer;
+import org.offpay.node.healing.Healer;
 import org.offpay.node.replica.AllowanceLimit;
 import org.offpay.node.replica.BootClock;
 import org.offpay.node.replica.MemoryBudget;
@@ -222,6 +223,16 @@ public final class NodeServer implements AutoCloseable {
     SignatureMetrics.registerMeters(registry, "offpay.node", batchVerifier);
     verdictResources.registerMetrics(registry);
     keys.registerMetrics(registry);
+    server.register(
+        Service.NODE_LOAD,
+        addComponent(new LoadMeter(nodeId, dataDirectory, replicas, budget.allowanceBytes()))
+            .createService());
+    server.register(
+        Service.HEALING,
+        addComponent(
+                new Healer(
+                    client.getShardClient(), topology, () -> replicas.findReplica(0), registry))
+            .createService());
     NodeMetrics metrics = new NodeMetrics(registry, replicas, dataPath);
     topology.addListener(current -> metrics.updateShards(current, nodeId));
     addComponent(
@@ -245,8 +256,7 @@ public final class NodeServer implements AutoCloseable {
   private static Optional<String> findReadinessProblem(
       int nodeId, DocumentWatcher<Topology> topology, HostedReplicas replicas) {
     // In this order, a confirmed topology is never paired with an earlier placement.
-    boolean isTopologyKnown =
-        topology.findConfirmed().isPresent() || topology.getCurrent().version() > 0;
+    boolean isTopologyKnown = topology.findConfirmed().isPresent();
     List<Integer> placedShards =
         topology.getValue().getShardsOn(nodeId).stream().map(Topology.Shard::id).toList();
     return Readiness.findProblem(replicas.listStatuses(), placedShards, isTopologyKnown);

@@ -12,13 +12,11 @@ final class Readiness {
    * Returns why the node is not ready.
    *
    * @param placedShards the shards that its topology places on it
-   * @param isTopologyKnown false while that topology may be only its directory's initial one
+   * @param isTopologyKnown false until a node has confirmed that topology to this process. Before
+   *     that, it may be from an old disk image, which lacks replicas.
    */
   static Optional<String> findProblem(
       List<ReplicaStatus> statuses, List<Integer> placedShards, boolean isTopologyKnown) {
-    if (statuses.isEmpty() && !isTopologyKnown) {
-      return Optional.of("no node has told it yet whether it has replicas");
-    }
     for (int shard : placedShards) {
       if (statuses.stream().noneMatch(status -> status.shard() == shard)) {
         return Optional.of("the replica of shard %d has not started".formatted(shard));
@@ -31,6 +29,11 @@ final class Readiness {
                 "the replica of shard %d is %s and has not caught up. %s"
                     .formatted(status.shard(), status.role(), status.detail())
                     .strip())
-        .findFirst();
+        .findFirst()
+        .or(
+            () ->
+                isTopologyKnown
+                    ? Optional.empty()
+                    : Optional.of("no node has told it yet which replicas it has"));
   }
 }

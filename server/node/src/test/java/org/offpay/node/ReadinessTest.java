@@ -20,6 +20,11 @@ class ReadinessTest {
   }
 
   @Test
+  void findProblem_currentReplicasUnderAnUnconfirmedTopology_isNotReady() {
+    assertThat(Readiness.findProblem(List.of(CAUGHT_UP), List.of(0), false)).isPresent();
+  }
+
+  @Test
   void findProblem_noReplica_isReadyOnlyUnderAKnownTopology() {
     assertThat(Readiness.findProblem(List.of(), List.of(), false)).isPresent();
     assertThat(Readiness.findProblem(List.of(), List.of(), true)).isEmpty();

@@ -22,6 +22,10 @@ public record StoreLimits(
   /** A replica also needs heap that no limit here reduces. */
   private static final long MIN_REPLICA_HEAP_BYTES = 8 << 20;
 
+  public static int getMaxReplicaCount(long heapBytes) {
+    return (int) Math.min(Integer.MAX_VALUE, heapBytes / MIN_REPLICA_HEAP_BYTES);
+  }
+
   /**
    * Returns the limits at which {@code replicaCount} replicas fit in {@code heapBytes}.
    *
@@ -29,7 +33,7 @@ public record StoreLimits(
    * @throws IllegalStateException if the replicas before that one exhaust the heap
    */
   public static StoreLimits fitToHeap(int replicaIndex, int replicaCount, long heapBytes) {
-    if ((replicaIndex + 1) * MIN_REPLICA_HEAP_BYTES > heapBytes) {
+    if (replicaIndex >= getMaxReplicaCount(heapBytes)) {
       throw new IllegalStateException(
           "a heap of %d MiB is too small for %d replicas; restart the node with at least OFFPAY_JAVA_OPTS=-Xmx%dm, or add nodes"
               .formatted(

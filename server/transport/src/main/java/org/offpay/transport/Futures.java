@@ -43,4 +43,16 @@ public final class Futures {
     return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
         .thenApply(unused -> futures.stream().map(CompletableFuture::join).toList());
   }
+
+  /** Waits for all {@code futures}, and returns the results of those that succeed, in order. */
+  public static <T> CompletableFuture<List<T>> collectSuccesses(
+      List<CompletableFuture<T>> futures) {
+    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
+        .handle(
+            (unused, error) ->
+                futures.stream()
+                    .filter(future -> !future.isCompletedExceptionally())
+                    .map(CompletableFuture::join)
+                    .toList());
+  }
 }

@@ -25,6 +25,10 @@ public enum Service {
   TOPOLOGY_OFFER(12),
   /** Payments that the shard verifies, decides and signs. {@link #PAYMENTS} only decides. */
   VERDICTS(13),
+  /** A node's resources, and what its replicas use of them. */
+  NODE_LOAD(28),
+  /** What healing is doing, from shard 0's leader. */
+  HEALING(29),
   /** The bytes that a node has left for live allowances. */
   FREE_MEMORY(14);
 
@@ -44,6 +48,7 @@ public enum Service {
       case PAYMENTS, VERDICTS, VERDICT_CACHE, PACKET_COPIES -> role.isGateway();
       case RAFT, RECOVERY, TOPOLOGY_OFFER, FREE_MEMORY -> role == Role.NODE;
       case BALANCES, LEGACY_BALANCES -> role != Role.NODE;
+      case NODE_LOAD, HEALING -> !role.isGateway();
       case ADMINISTRATION -> role.mayAdministerCluster();
     };
   }

@@ -16,6 +16,7 @@ import org.offpay.cluster.config.Topology.Node;
 import org.offpay.cluster.config.Topology.Shard;
 import org.offpay.cluster.config.Topology.ShardState;
 import org.offpay.ledger.api.Limits;
+import org.offpay.ledgerclient.placement.ShardPlacement;
 
 /**
  * The servers of a new cluster, as an operator specifies them.

@@ -5,9 +5,9 @@ import java.util.List;
 import org.offpay.admin.ClusterDirectory;
 import org.offpay.admin.ServerId;
 import org.offpay.admin.provision.ClusterLayout;
-import org.offpay.admin.provision.ShardPlacement;
 import org.offpay.cli.common.TextTable;
 import org.offpay.cluster.config.Topology;
+import org.offpay.ledgerclient.placement.ShardPlacement;
 import picocli.CommandLine.Option;
 
 /** The options that name the servers of a new cluster. */

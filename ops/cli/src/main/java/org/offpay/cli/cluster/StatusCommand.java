@@ -9,6 +9,7 @@ import java.util.stream.Collectors;
 import org.offpay.admin.ClusterAdmin;
 import org.offpay.admin.ClusterStatus;
 import org.offpay.admin.ExpiryOperations;
+import org.offpay.admin.HealingOperations;
 import org.offpay.admin.Polling;
 import org.offpay.api.policy.StoredPolicy;
 import org.offpay.cli.common.ClusterOption;
@@ -63,6 +64,7 @@ public final class StatusCommand implements Callable<Integer> {
               polled -> polled.listProblems().isEmpty());
       List<String> problems = ignoresZones ? status.listProblems() : status.listProblemsAndRisks();
       List<String> notices = new ArrayList<>(new ExpiryOperations(admin).listNotices(status));
+      notices.addAll(new HealingOperations(admin).listNotices(status.shards().get(0)));
       if (problems.isEmpty() && hasUnconfirmedCurrency(admin)) {
         notices.add(CURRENCY_NOTICE);
       }

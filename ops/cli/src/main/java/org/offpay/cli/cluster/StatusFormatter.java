@@ -9,8 +9,8 @@ import java.util.function.Function;
 import org.offpay.admin.ClusterStatus;
 import org.offpay.admin.ClusterStatus.ServerStatus;
 import org.offpay.admin.ServerId;
-import org.offpay.admin.ShardStatus;
 import org.offpay.cli.common.TextTable;
+import org.offpay.ledgerclient.placement.ShardStatus;
 import org.offpay.ledgerclient.shard.ReplicaStatus;
 
 /** Renders a {@link ClusterStatus} as tables. */

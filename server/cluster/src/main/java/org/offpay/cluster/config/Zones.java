@@ -24,18 +24,29 @@ public final class Zones {
    * replicas.
    */
   public static Optional<String> findMajorityZone(Topology topology, Shard shard) {
-    int replicaCount = shard.replicas().size();
-    if (replicaCount < MIN_REDUNDANT_REPLICA_COUNT
+    return listCriticalZones(topology, shard.replicas().size(), shard.replicas()).stream()
+        .findFirst();
+  }
+
+  /**
+   * Returns the zones whose loss would leave too few of {@code workingNodeIds} for a majority of
+   * {@code memberCount}. It is empty in the same cases as {@link #findMajorityZone}.
+   */
+  public static List<String> listCriticalZones(
+      Topology topology, int memberCount, List<Integer> workingNodeIds) {
+    if (memberCount < MIN_REDUNDANT_REPLICA_COUNT
         || topology.nodes().stream().map(Node::zone).distinct().count() == 1) {
-      return Optional.empty();
+      return List.of();
     }
-    return shard.replicas().stream()
-        .collect(groupingBy(nodeId -> topology.getNode(nodeId).zone(), counting()))
+    return workingNodeIds.stream()
+        .flatMap(nodeId -> topology.findNode(nodeId).stream())
+        .collect(groupingBy(Node::zone, counting()))
         .entrySet()
         .stream()
-        .filter(zone -> replicaCount - zone.getValue() <= replicaCount / 2)
+        .filter(zone -> workingNodeIds.size() - zone.getValue() <= memberCount / 2)
         .map(Map.Entry::getKey)
-        .findFirst();
+        .sorted()
+        .toList();
   }
 
   /**

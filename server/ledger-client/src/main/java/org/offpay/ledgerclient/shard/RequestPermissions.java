@@ -55,12 +55,14 @@ import org.offpay.ledger.api.query.ReadShard;
 import org.offpay.ledger.api.query.ReadSyncState;
 import org.offpay.ledger.api.query.ReadWallet;
 import org.offpay.ledger.api.query.ScanStatement;
+import org.offpay.ledgerclient.placement.HealingSettings;
 import org.offpay.transport.RpcException;
 
 /** Which role may send which shard request. */
 final class RequestPermissions {
   /** A compromised gateway must not be able to undo its revocation or replace the bank's keys. */
-  private static final Set<String> OPERATOR_DOCUMENTS = Set.of(Topology.DOCUMENT_NAME, "key-ring");
+  private static final Set<String> OPERATOR_DOCUMENTS =
+      Set.of(Topology.DOCUMENT_NAME, "key-ring", HealingSettings.DOCUMENT_NAME);
 
   /** What the public API needs. Any request that is not listed is bank-only. */
   private static final Set<Class<?>> PUBLIC_REQUESTS =

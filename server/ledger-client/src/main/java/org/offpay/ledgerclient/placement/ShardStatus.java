@@ -1,4 +1,4 @@
-package org.offpay.admin;
+package org.offpay.ledgerclient.placement;
 
 import java.util.ArrayList;
 import java.util.Collection;
@@ -7,9 +7,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.offpay.cluster.config.Topology;
 import org.offpay.cluster.config.Topology.Shard;
 import org.offpay.cluster.config.Topology.ShardState;
+import org.offpay.cluster.config.Zones;
+import org.offpay.cluster.tls.Identity;
 import org.offpay.ledgerclient.shard.NodeStatus;
 import org.offpay.ledgerclient.shard.ReplicaRole;
 import org.offpay.ledgerclient.shard.ReplicaStatus;
@@ -24,7 +28,7 @@ public record ShardStatus(
     Shard placement, @Nullable Integer leaderId, Map<Integer, ReplicaStatus> replicas) {
   private static final long MAX_OUTBOX_AGE_MILLIS = 30_000;
 
-  static ShardStatus fromReports(Shard placement, Collection<NodeStatus> nodes) {
+  public static ShardStatus fromReports(Shard placement, Collection<NodeStatus> nodes) {
     Map<Integer, ReplicaStatus> replicas = new TreeMap<>();
     for (NodeStatus node : nodes) {
       node.findReplica(placement.id()).ifPresent(replica -> replicas.put(node.nodeId(), replica));
@@ -48,7 +52,7 @@ public record ShardStatus(
    * Returns every problem of the shard's membership and of its replicas on other nodes than {@code
    * ignoredNodeIds}.
    */
-  List<String> listProblems(Set<Integer> ignoredNodeIds, Set<Integer> readySilentNodeIds) {
+  public List<String> listProblems(Set<Integer> ignoredNodeIds, Set<Integer> readySilentNodeIds) {
     List<String> problems = new ArrayList<>();
     // A node that is ready but gives no report may be the leader.
     boolean isLeaderUnknown =
@@ -73,15 +77,14 @@ public record ShardStatus(
     replicas.forEach(
         (nodeId, replica) -> {
           if (replica.caughtUp() && !replica.detail().isEmpty()) {
-            describeProblem(ServerId.ofNode(nodeId) + ": " + replica.detail())
-                .ifPresent(problems::add);
+            describeProblem(formatNode(nodeId) + ": " + replica.detail()).ifPresent(problems::add);
           }
         });
     return problems;
   }
 
   /** Is empty once a leader's members are those of the placement. */
-  Optional<String> findMembershipProblem() {
+  public Optional<String> findMembershipProblem() {
     Optional<List<Integer>> memberIds = findLeader().map(ReplicaStatus::memberIds);
     if (memberIds.isEmpty()) {
       return describeProblem("no leader");
@@ -91,21 +94,16 @@ public record ShardStatus(
         : describeProblem("moving from nodes " + memberIds.get() + " to " + placement.replicas());
   }
 
-  /** As {@link #findMembershipProblem}, with the progress of the replicas that are joining. */
-  Optional<String> findMoveProblem() {
-    List<Integer> memberIds =
-        findLeader().map(ReplicaStatus::memberIds).orElse(placement.replicas());
-    return findMembershipProblem()
-        .map(
-            problem ->
-                placement.replicas().stream()
-                    .filter(nodeId -> !memberIds.contains(nodeId))
-                    .flatMap(nodeId -> findReplicaProblem(nodeId, 0).stream())
-                    .reduce(problem, (first, second) -> first + "; " + second));
+  /** Is empty once the members are those of the placement, and {@code newNodeIds} are complete. */
+  Optional<String> findMoveProblem(Collection<Integer> newNodeIds) {
+    return Stream.concat(
+            findMembershipProblem().stream(),
+            newNodeIds.stream().flatMap(nodeId -> findReplicaProblem(nodeId, 0).stream()))
+        .reduce((first, second) -> first + "; " + second);
   }
 
   /** Returns whether neither the placement nor a report shows a member beside {@code nodeId}. */
-  boolean isSoleMember(int nodeId) {
+  public boolean isSoleMember(int nodeId) {
     List<Integer> placedIds = placement.replicas();
     ReplicaStatus member = replicas.get(nodeId);
     return member != null
@@ -118,36 +116,69 @@ public record ShardStatus(
         && replicas.values().stream().allMatch(replica -> replica.term() <= member.term());
   }
 
-  /** Returns the nodes of the placement that are not yet members, and run no working replica. */
-  List<Integer> listFailedNewNodes() {
-    List<Integer> memberIds =
-        findLeader().map(ReplicaStatus::memberIds).orElse(placement.replicas());
-    return placement.replicas().stream()
-        .filter(nodeId -> !memberIds.contains(nodeId))
-        .filter(
-            nodeId ->
-                !replicas.containsKey(nodeId) || replicas.get(nodeId).role() == ReplicaRole.FAILED)
-        .toList();
+  /** Returns the leader's members, or without a leader those of the placement. */
+  public List<Integer> listMembers() {
+    return findLeader().map(ReplicaStatus::memberIds).orElse(placement.replicas());
   }
 
-  /** Returns what keeps a membership change from making any progress. */
-  Optional<String> findMoveBlocker() {
+  /** Returns the nodes of the placement that are not yet members. */
+  public List<Integer> listJoiningNodes() {
+    return placement.replicas().stream().filter(nodeId -> !listMembers().contains(nodeId)).toList();
+  }
+
+  /** Returns whether the node reports no replica, or a failed one. */
+  public boolean isDown(int nodeId) {
+    ReplicaStatus replica = replicas.get(nodeId);
+    return replica == null || replica.role() == ReplicaRole.FAILED;
+  }
+
+  /** Returns whether the node's replica votes and applies. */
+  public boolean isCaughtUp(int nodeId) {
+    ReplicaStatus replica = replicas.get(nodeId);
+    return replica != null && replica.caughtUp();
+  }
+
+  /** Returns whether the node's replica has nothing left to download. */
+  public boolean isComplete(int nodeId) {
+    return findReplicaProblem(nodeId, 0).isEmpty();
+  }
+
+  /** Returns whether the shard has the members of its placement, and all are complete. */
+  public boolean isFullyReplicated() {
+    return findMoveProblem(placement.replicas()).isEmpty();
+  }
+
+  /** Returns the zones whose loss would stop the shard, given the members that are not current. */
+  public List<String> listCriticalZones(Topology topology) {
+    return leaderId == null
+        ? List.of()
+        : Zones.listCriticalZones(
+            topology,
+            listMembers().size(),
+            listMembers().stream()
+                .filter(nodeId -> leaderId.equals(nodeId) || isCaughtUp(nodeId))
+                .toList());
+  }
+
+  /** Returns what keeps a move to {@code newNodeIds} from making any progress. */
+  Optional<String> findMoveBlocker(Collection<Integer> newNodeIds) {
     if (leaderId == null) {
       return describeProblem(
           "no leader among nodes " + placement.replicas() + "; see 'offpay status'");
     }
-    return listFailedNewNodes().stream()
+    return newNodeIds.stream()
+        .filter(this::isDown)
         .findFirst()
         .flatMap(
             nodeId ->
                 describeProblem(
-                    ServerId.ofNode(nodeId)
+                    formatNode(nodeId)
                         + " has failed before it joined: start or remove it, then repeat this command"));
   }
 
   /** Is empty once the replica is caught up and has applied {@code minAppliedIndex}. */
-  Optional<String> findReplicaProblem(int nodeId, long minAppliedIndex) {
-    ServerId node = ServerId.ofNode(nodeId);
+  public Optional<String> findReplicaProblem(int nodeId, long minAppliedIndex) {
+    String node = formatNode(nodeId);
     ReplicaStatus replica = replicas.get(nodeId);
     if (replica == null) {
       return describeProblem("no report from " + node);
@@ -159,6 +190,10 @@ public record ShardStatus(
         replica.detail().isEmpty()
             ? node + " is catching up from index " + replica.appliedIndex()
             : node + ": " + replica.detail());
+  }
+
+  private static String formatNode(int nodeId) {
+    return Identity.ofNode(nodeId).name();
   }
 
   private Optional<String> describeProblem(String description) {

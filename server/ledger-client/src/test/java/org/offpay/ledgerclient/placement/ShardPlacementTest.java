@@ -1,4 +1,4 @@
-package org.offpay.admin.provision;
+package org.offpay.ledgerclient.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,9 +10,11 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.Size;
 import org.junit.jupiter.api.Test;
+import org.offpay.cluster.config.Address;
 import org.offpay.cluster.config.Topology.Node;
 import org.offpay.cluster.config.Topology.Shard;
 import org.offpay.cluster.config.Topology.ShardState;
+import org.offpay.ledgerclient.placement.NodeLoad.ReplicaLoad;
 
 class ShardPlacementTest {
   @Property(seed = "3", tries = 200)
@@ -26,7 +28,7 @@ class ShardPlacementTest {
         placeShards(
             nodes, placeShards(nodes.subList(0, 3), List.of(), shardCount, 3), shardCount, 3);
 
-    List<Shard> after = ShardPlacement.addShards(nodes, rebalanced, shardCount + addedCount, 3);
+    List<Shard> after = addShards(nodes, rebalanced, shardCount + addedCount);
 
     assertThat(after).hasSize(shardCount + addedCount).startsWith(rebalanced.toArray(Shard[]::new));
     assertThat(after)
@@ -40,7 +42,7 @@ class ShardPlacementTest {
     List<Node> nodes = createNodes(List.of(0, 0, 0, 0, 0, 0));
     List<Shard> before = placeShards(nodes, List.of(), 1, 3);
 
-    assertThat(ShardPlacement.addShards(nodes, before, 2, 3))
+    assertThat(addShards(nodes, before, 2))
         .extracting(Shard::replicas)
         .containsExactly(List.of(0, 1, 2), List.of(3, 4, 5));
   }
@@ -51,7 +53,7 @@ class ShardPlacementTest {
     List<Shard> rebalanced =
         placeShards(nodes, placeShards(nodes.subList(0, 3), List.of(), 3, 3), 3, 3);
 
-    List<Shard> after = ShardPlacement.addShards(nodes, rebalanced, 6, 3);
+    List<Shard> after = addShards(nodes, rebalanced, 6);
 
     assertThat(placeShards(nodes, after, 6, 3)).isEqualTo(after);
   }
@@ -82,8 +84,8 @@ class ShardPlacementTest {
     List<Shard> before = placeShards(nodes.subList(0, 3), List.of(), 3, 3);
 
     List<Shard> after =
-        ShardPlacement.placeShards(
-            nodes.subList(1, 5), before, 3, 3, ShardState.JOINING, Set.of(4));
+        new ShardPlacement(nodes.subList(1, 5), before, ClusterLoad.UNKNOWN)
+            .balanceShards(3, Set.of(4));
 
     assertThat(after).extracting(Shard::replicas).containsOnly(List.of(1, 2, 3));
   }
@@ -137,6 +139,57 @@ class ShardPlacementTest {
     assertThat(placeShards(nodes, after, after.size(), replicaCount)).isEqualTo(after);
   }
 
+  @Test
+  void balanceShards_twoShardsHoldMostDataOrLoad_separatesThem() {
+    List<Node> nodes = createNodes(List.of(0, 1, 2, 0, 1, 2));
+    List<Shard> before = placeShards(nodes, List.of(), 6, 3);
+    assertThat(before.get(0).replicas()).isEqualTo(before.get(1).replicas());
+
+    for (boolean isData : List.of(true, false)) {
+      List<ReplicaLoad> replicas =
+          IntStream.range(0, 6)
+              .mapToObj(
+                  id ->
+                      new ReplicaLoad(
+                          id, isData && id < 2 ? 50L << 30 : 0, 0, !isData && id < 2 ? 5_000 : 0))
+              .toList();
+      ClusterLoad load = new ClusterLoad(List.of(createLoad(99, 0, replicas)));
+      List<Shard> after = new ShardPlacement(nodes, before, load).balanceShards(3, Set.of());
+
+      assertThat(after.get(0).replicas()).doesNotContainAnyElementsOf(after.get(1).replicas());
+      assertThat(new ShardPlacement(nodes, after, load).balanceShards(3, Set.of()))
+          .isEqualTo(after);
+    }
+  }
+
+  @Test
+  void balanceShards_newNodeLacksDiskOrMemory_givesItOnlyWhatFits() {
+    List<Node> nodes = createNodes(List.of(0, 1, 2, 0, 1));
+    List<Shard> before = placeShards(nodes.subList(0, 3), List.of(), 8, 3);
+    List<ReplicaLoad> replicas =
+        IntStream.range(0, 8).mapToObj(id -> new ReplicaLoad(id, 1L << 30, 1_500_000, 0)).toList();
+    ClusterLoad load =
+        new ClusterLoad(
+            List.of(
+                createLoad(99, 0, replicas),
+                createLoad(3, 3L << 30, List.of()),
+                createLoad(4, 1L << 40, List.of())));
+
+    List<Shard> after = new ShardPlacement(nodes, before, load).balanceShards(3, Set.of());
+
+    assertThat(after).filteredOn(shard -> shard.replicas().contains(3)).hasSize(1);
+    assertThat(after).filteredOn(shard -> shard.replicas().contains(4)).hasSize(2);
+  }
+
+  /** The node has 1 GiB for allowances. */
+  private static NodeLoad createLoad(int nodeId, long diskBytes, List<ReplicaLoad> replicas) {
+    return new NodeLoad(nodeId, diskBytes, diskBytes, 1L << 30, 320, 1, 0, replicas);
+  }
+
+  private static List<Shard> addShards(List<Node> nodes, List<Shard> current, int shardCount) {
+    return new ShardPlacement(nodes, current, ClusterLoad.UNKNOWN).addShards(shardCount, 3);
+  }
+
   private static List<Shard> placeShards(
       List<Node> nodes, List<Shard> current, int shardCount, int replicaCount) {
     return ShardPlacement.placeShards(nodes, current, shardCount, replicaCount, ShardState.ACTIVE);
@@ -144,7 +197,7 @@ class ShardPlacementTest {
 
   private static List<Node> createNodes(List<Integer> zones) {
     return IntStream.range(0, zones.size())
-        .mapToObj(id -> ClusterLayout.parseNode(id, "host" + id + "@zone" + zones.get(id)))
+        .mapToObj(id -> new Node(id, new Address("host" + id, 7400), "zone" + zones.get(id), 7401))
         .toList();
   }
 }

@@ -1,4 +1,4 @@
-package org.offpay.admin;
+package org.offpay.ledgerclient.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
