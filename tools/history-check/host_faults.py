@@ -6,6 +6,7 @@ import signal
 import threading
 import time
 from collections import defaultdict
+from collections.abc import Iterator
 from pathlib import Path
 
 from cluster import GATEWAYS, Cluster, wait_until
@@ -114,6 +115,24 @@ class HostFaultInjector:
             self._wait_until_ready(server)
             self._recorder.faults.append(Fault(server, action, start_us, get_time_us(), restart_us))
             log_progress(f"{server} is ready after its {action}")
+
+    @contextlib.contextmanager
+    def lose_site(self, node: str, gateway: str) -> Iterator[None]:
+        """Cuts their power, and starts them again on exit, the node perhaps with an old disk."""
+        actions = {node: self._generator.choice(("power_loss", "rollback")), gateway: "power_loss"}
+        self.nodes.remove(node)
+        start_us = get_time_us()
+        self._cluster.stop_processes(list(actions), signal.SIGKILL)
+        for server, action in actions.items():
+            log_progress(f"lasting {action} {server}: {self._change_host(server, action)}")
+        yield
+        restart_us = get_time_us()
+        for server in actions:
+            self._cluster.start_server(server)
+        for server, action in actions.items():
+            self._cluster.wait_until_ready(server)
+            self._recorder.faults.append(Fault(server, action, start_us, get_time_us(), restart_us))
+        self.nodes.append(node)
 
     def _is_member(self, server: str) -> bool:
         return server in GATEWAYS or server in self.nodes

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Overlaps topology changes with reboots, power losses and disk faults, and checks the history."""
+"""Overlaps topology changes and healing with power losses and disk faults; checks the history."""
 
 import argparse
 import json
@@ -9,8 +9,10 @@ import sys
 import threading
 import time
 from collections import Counter
+from collections.abc import Callable
 from contextlib import closing
 from functools import partial
+from typing import Any
 
 from client import Client
 from cluster import GATEWAYS, NODES, Cluster, get_port, wait_until
@@ -25,10 +27,17 @@ from traffic import Traffic
 
 TOPOLOGY_TIMEOUT_S = 600
 FAULTS_PER_CHANGE = 3
+HEALING_DELAY = "20s"
 
 
 def list_placements(cluster: Cluster, start_us: float, end_us: float) -> list[Placement]:
     shards = json.loads((cluster.directory / "cluster.json").read_text())["topology"]["shards"]
+    return parse_placements(shards, start_us, end_us)
+
+
+def parse_placements(
+    shards: list[dict[str, Any]], start_us: float, end_us: float
+) -> list[Placement]:
     return [
         Placement(shard["id"], [f"node-{node}" for node in shard["replicas"]], start_us, end_us)
         for shard in shards
@@ -43,6 +52,7 @@ class TopologyChanger:
         self._recorder = recorder
         self._injector = injector
         self._next_node_id = len(NODES)
+        self._zones = {node: f"zone-{node}" for node in NODES}
         recorder.placements = list_placements(cluster, -math.inf, math.inf)
 
     def change_topology(self, *arguments: object) -> None:
@@ -59,18 +69,47 @@ class TopologyChanger:
 
         start_us = get_time_us()
         wait_until(try_change, f"`{command}` succeeds", TOPOLOGY_TIMEOUT_S)
+        self._replace_placements(list_placements(self._cluster, start_us, math.inf))
+
+    def wait_for_healing(
+        self,
+        is_finished: Callable[[dict[str, Any]], bool],
+        description: str,
+        is_moving: bool = False,
+    ) -> None:
+        """Polls `status --json` until is_finished, and records each placement that it shows.
+
+        With is_moving, the earlier placements may still be in force afterwards.
+        """
+        start_us = get_time_us()
+
+        def poll_status() -> bool:
+            status = json.loads(self._cluster.try_command("status", "--json").stdout)
+            shards = [shard["placement"] for shard in status["shards"]]
+            placements = parse_placements(shards, start_us, math.inf)
+            known = self._recorder.placements
+            known.extend(placement for placement in placements if placement not in known)
+            if (has_finished := is_finished(status)) and not is_moving:
+                self._replace_placements(placements)
+            return has_finished
+
+        wait_until(poll_status, description, TOPOLOGY_TIMEOUT_S, interval_s=2)
+        log_progress(f"after {(get_time_us() - start_us) / 1e6:.0f} s, {description}")
+
+    def _replace_placements(self, placements: list[Placement]) -> None:
         self._recorder.placements = [
             placement._replace(end_us=min(placement.end_us, get_time_us()))
             for placement in self._recorder.placements
-        ] + list_placements(self._cluster, start_us, math.inf)
+        ] + placements
 
-    def add_node(self, replaced_node: str) -> None:
+    def add_node(self, replaced_node: str) -> str:
         node = f"node-{self._next_node_id}"
         self._next_node_id += 1
-        zone = f"zone-{NODES[int(replaced_node.split('-')[1]) % len(NODES)]}"
+        zone = self._zones[node] = self._zones[replaced_node]
         self.change_topology("add-node", f"{self._cluster.host}:{get_port(node)}@{zone}")
         self._cluster.start_server(node)
         self._injector.add_node(node)
+        return node
 
     def remove_node(self, node: str) -> None:
         self.change_topology("remove", node)
@@ -112,6 +151,56 @@ def replace_nodes(changer: TopologyChanger, recorder: Recorder, seed: int) -> No
         change()
 
 
+def heal_lost_site(
+    cluster: Cluster,
+    changer: TopologyChanger,
+    injector: HostFaultInjector,
+    recorder: Recorder,
+    seed: int,
+) -> None:
+    """Loses a site and gets it back. No command changes the topology meanwhile."""
+    lost_node, *other_nodes = random.Random(seed).sample(injector.nodes, len(injector.nodes))
+    lost_id = int(lost_node.split("-")[1])
+    spare_node = changer.add_node(other_nodes[0])
+    cluster.wait_until_healthy()
+    cluster.run_command("healing", "set-delay", HEALING_DELAY)
+
+    def has_begun(status: dict[str, Any]) -> bool:
+        return any(lost_id not in shard["placement"]["replicas"] for shard in status["shards"])
+
+    def is_replaced(status: dict[str, Any]) -> bool:
+        return all(lost_id not in shard["placement"]["replicas"] for shard in status["shards"]) and (
+            all(problem.startswith((lost_node, "gateway-", "the loss")) for problem in status["problems"])
+        )
+
+    def restart_healer(status: dict[str, Any]) -> bool:
+        if is_started := has_begun(status) and "leader_id" in status["shards"][0]:
+            injector.restart_servers([f"node-{status['shards'][0]['leader_id']}"], "kill")
+            injector.restart_servers([spare_node], "kill")
+        return is_started
+
+    fault_tasks = Tasks()
+    with injector.lose_site(lost_node, GATEWAYS[seed % len(GATEWAYS)]):
+        # Until a member is replaced, the power loss of another stops its shard.
+        changer.wait_for_healing(restart_healer, "healing has begun, and was interrupted", is_moving=True)
+        changer.wait_for_healing(is_replaced, f"{lost_node} is replaced")
+        for node in other_nodes:
+            injector.restart_servers([node], "power_loss")
+        fault_tasks.start_loop(injector.inject_node_fault, 8)
+        wait_for_faults(recorder, len(recorder.faults) + FAULTS_PER_CHANGE)
+    changer.wait_for_healing(
+        lambda status: all(lost_id in shard["placement"]["replicas"] for shard in status["shards"]),
+        f"{lost_node} has replicas again",
+        is_moving=True,
+    )
+    fault_tasks.stop()
+    changer.wait_for_healing(
+        lambda status: status["healthy"] and not any("Healing" in n for n in status["notices"]),
+        "every shard is in three zones",
+    )
+    cluster.run_command("healing", "set-delay", "5m")
+
+
 def wait_for_faults(recorder: Recorder, fault_count: int) -> None:
     wait_until(lambda: len(recorder.faults) >= fault_count, f"{fault_count} faults have ended")
 
@@ -133,13 +222,15 @@ def run_recovery(arguments: argparse.Namespace) -> bool:
             injector.add_node(node)
         cut_all_power(cluster, injector)
         verify_status_without_majority(cluster, injector)
-        fault_tasks = Tasks()
-        for _ in range(2):
-            fault_tasks.start_loop(injector.inject_node_fault, 4)
-        fault_tasks.start_loop(injector.inject_gateway_fault, 30)
-        replace_nodes(changer, recorder, arguments.seed)
-        fault_tasks.stop()
-        cluster.wait_until_healthy()
+        if not arguments.only_healing:
+            fault_tasks = Tasks()
+            for _ in range(2):
+                fault_tasks.start_loop(injector.inject_node_fault, 4)
+            fault_tasks.start_loop(injector.inject_gateway_fault, 30)
+            replace_nodes(changer, recorder, arguments.seed)
+            fault_tasks.stop()
+            cluster.wait_until_healthy()
+        heal_lost_site(cluster, changer, injector, recorder, arguments.seed)
         cut_all_power(cluster, injector)
         traffic.finish()
         consumer_tasks.stop()
@@ -155,6 +246,7 @@ def run_recovery(arguments: argparse.Namespace) -> bool:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=1, help="of the faults; default: %(default)s")
+    parser.add_argument("--only-healing", action="store_true", help="replace no node by command")
     return report_result(run_recovery(parse_arguments(parser)))
 
 

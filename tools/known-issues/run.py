@@ -34,7 +34,6 @@ QUICK_TIMEOUT_SECONDS = 180
 REGRESSION_TIMEOUT_SECONDS = 900
 SLOW_CASES = {
     "second_restore_lowers_key_ids",
-    "stale_cache_reports_ready",
     "old_tool_cannot_register_after_upgrade",
     "upgraded_restore_undoes_new_policy",
     "full_disk_multiplies_copies",

@@ -143,14 +143,55 @@ public final class ShardPlacement {
         .map(exchanged -> createShard(shardId, exchanged));
   }
 
-  /** Returns the shard with a candidate as its preferred leader, if that evens the leaders. */
-  public Optional<Shard> findBetterLeader(int shardId, Predicate<Integer> isCandidate) {
+  /**
+   * Returns one of {@code shardIds} with another preferred leader, if that evens the leaders or
+   * lets the next call do so. Earlier ids are tried first.
+   */
+  public Optional<Shard> findLeaderChange(List<Integer> shardIds, Predicate<Integer> isCandidate) {
+    return shardIds.stream()
+        .flatMap(shardId -> findBetterLeader(shardId, isCandidate).stream())
+        .findFirst()
+        .or(
+            () ->
+                shardIds.stream()
+                    .flatMap(shardId -> findEnablingLeader(shardId, shardIds, isCandidate).stream())
+                    .findFirst());
+  }
+
+  private Optional<Shard> findBetterLeader(int shardId, Predicate<Integer> isCandidate) {
     List<Integer> replicas = replicaSets.get(shardId);
-    return replicas.stream()
-        .filter(isCandidate)
-        .min(comparingLong(this::getLeaderWeight))
+    return findLightestLeader(replicas, isCandidate)
         .filter(best -> isGain(shardId, getLeaderWeight(replicas.get(0)) - getLeaderWeight(best)))
         .map(best -> createShard(shardId, putFirst(replicas, best)));
+  }
+
+  /**
+   * The heaviest and the lightest node may share no shard. A change that does no harm then frees a
+   * node between them.
+   */
+  private Optional<Shard> findEnablingLeader(
+      int shardId, List<Integer> shardIds, Predicate<Integer> isCandidate) {
+    List<Integer> replicas = replicaSets.get(shardId);
+    int leaderId = replicas.get(0);
+    long freedWeight = getLeaderWeight(leaderId) - load.getWeight(shardId);
+    return findLightestLeader(replicas, isCandidate)
+        .filter(best -> isCandidate.test(leaderId) && getLeaderWeight(best) <= freedWeight)
+        .filter(
+            best ->
+                getShare(leaderId).shardIds.stream()
+                    .filter(other -> replicaSets.get(other).get(0) != leaderId)
+                    .filter(
+                        other ->
+                            isGain(
+                                other,
+                                getLeaderWeight(replicaSets.get(other).get(0)) - freedWeight))
+                    .anyMatch(shardIds::contains))
+        .map(best -> createShard(shardId, putFirst(replicas, best)));
+  }
+
+  private Optional<Integer> findLightestLeader(
+      List<Integer> replicas, Predicate<Integer> isCandidate) {
+    return replicas.stream().filter(isCandidate).min(comparingLong(this::getLeaderWeight));
   }
 
   /**
@@ -173,18 +214,20 @@ public final class ShardPlacement {
             .toList());
   }
 
-  /** Ends because each step lowers the zone collisions, or else the variance of a weight. */
+  /** Ends because any two steps lower the zone collisions, or else the variance of a weight. */
   private List<Shard> optimizeShards(
       int firstMovableId, int replicaCount, Set<Integer> unreachableIds) {
     for (int shardId = 0; shardId < replicaSets.size(); shardId++) {
       adjustReplicaCount(shardId, Math.min(replicaCount, sharesByNodeId.size()), unreachableIds);
     }
+    List<Integer> movableIds = IntStream.range(firstMovableId, replicaSets.size()).boxed().toList();
     // A leader's replica moves only once nothing else helps.
     boolean hasImproved = true;
     while (hasImproved) {
       hasImproved =
           improveShards(firstMovableId, unreachableIds, /* movesLeaders= */ false)
-              || improveShards(firstMovableId, unreachableIds, /* movesLeaders= */ true);
+              || improveShards(firstMovableId, unreachableIds, /* movesLeaders= */ true)
+              || tryChangeLeader(movableIds);
     }
     return IntStream.range(0, replicaSets.size())
         .mapToObj(shardId -> createShard(shardId, replicaSets.get(shardId)))
@@ -208,6 +251,12 @@ public final class ShardPlacement {
       hasImproved |= improved.isPresent();
     }
     return hasImproved;
+  }
+
+  private boolean tryChangeLeader(List<Integer> shardIds) {
+    Optional<Shard> changed = findLeaderChange(shardIds, nodeId -> true);
+    changed.ifPresent(this::setShard);
+    return changed.isPresent();
   }
 
   private void adjustReplicaCount(int shardId, int replicaCount, Set<Integer> unreachableIds) {

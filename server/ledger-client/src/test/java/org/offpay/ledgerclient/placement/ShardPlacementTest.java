@@ -181,6 +181,23 @@ class ShardPlacementTest {
     assertThat(after).filteredOn(shard -> shard.replicas().contains(4)).hasSize(2);
   }
 
+  @Property(seed = "4", tries = 200)
+  void balanceShards_anyWeights_endsWithAStablePlacement(
+      @ForAll @Size(min = 3, max = 12) List<@IntRange(max = 3) Integer> zones,
+      @ForAll @Size(min = 1, max = 40) List<@IntRange(max = 50) Integer> gibibytes) {
+    List<Node> nodes = createNodes(zones);
+    List<Shard> before = placeShards(nodes.subList(0, 3), List.of(), gibibytes.size(), 3);
+    List<ReplicaLoad> replicas =
+        IntStream.range(0, gibibytes.size())
+            .mapToObj(id -> new ReplicaLoad(id, (long) gibibytes.get(id) << 30, 0, 0))
+            .toList();
+    ClusterLoad load = new ClusterLoad(List.of(createLoad(99, 0, replicas)));
+
+    List<Shard> after = new ShardPlacement(nodes, before, load).balanceShards(3, Set.of());
+
+    assertThat(new ShardPlacement(nodes, after, load).balanceShards(3, Set.of())).isEqualTo(after);
+  }
+
   /** The node has 1 GiB for allowances. */
   private static NodeLoad createLoad(int nodeId, long diskBytes, List<ReplicaLoad> replicas) {
     return new NodeLoad(nodeId, diskBytes, diskBytes, 1L << 30, 320, 1, 0, replicas);

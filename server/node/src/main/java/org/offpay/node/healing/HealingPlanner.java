@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -34,7 +35,7 @@ import org.slf4j.LoggerFactory;
  *   <li>A move that is in the topology continues, whoever began it, or is cancelled.
  *   <li>A replica that has been down for the delay is replaced.
  *   <li>A healthy shard spreads over more zones, onto nodes that have been up for the delay.
- *   <li>Such a node gets back its share of replicas, and then of leaders, if 2 took them from it.
+ *   <li>Such a node gets back its share of replicas if 2 took any, and the leaders are evened.
  * </ol>
  *
  * <p>A node receives one replica at a time and sends one. It does no I/O, and is confined to one
@@ -141,7 +142,10 @@ final class HealingPlanner {
                 && !improveShard(
                     shard, returnedIds, ids -> placement.findBetterBalance(shardId, ids));
       }
-      if (movesByShardId.isEmpty() && !returnLeader(returnedIds) && isFinished) {
+      if (movesByShardId.isEmpty()
+          && !returnedIds.isEmpty()
+          && !moveLeader(stableIds)
+          && isFinished) {
         vacatedIds.removeAll(returnedIds);
       }
     }
@@ -267,16 +271,17 @@ final class HealingPlanner {
     }
 
     /** One at a time, and shard 0 last: its new leader may not have observed for the delay yet. */
-    private boolean returnLeader(Set<Integer> returnedIds) {
-      for (int shardId = shards.size() - 1; shardId >= 0; shardId--) {
-        ShardStatus shard = shards.get(shardId);
-        Optional<Shard> target = placement.findBetterLeader(shardId, returnedIds::contains);
-        if (shard.isFullyReplicated() && target.isPresent()) {
-          advanceMove(shard, new ShardMove(target.get(), delay), 0);
-          return true;
-        }
-      }
-      return false;
+    private boolean moveLeader(Set<Integer> candidateIds) {
+      List<Integer> shardIds =
+          shards.stream()
+              .filter(ShardStatus::isFullyReplicated)
+              .map(shard -> shard.placement().id())
+              .sorted(Comparator.reverseOrder())
+              .toList();
+      Optional<Shard> change = placement.findLeaderChange(shardIds, candidateIds::contains);
+      change.ifPresent(
+          target -> advanceMove(shards.get(target.id()), new ShardMove(target, delay), 0));
+      return change.isPresent();
     }
 
     /** Waits for a busy node instead of choosing a worse one. */

@@ -126,11 +126,14 @@ final class SimulatedCluster {
       assertThat(shard.replicas()).hasSameSizeAs(previous.replicas());
       assertThat(ShardMove.listMissing(shard, previous)).hasSizeLessThan(2);
       assertThat(listJoining(shard)).as("new members of %s", shard).hasSizeLessThan(2);
+      for (int nodeId : listJoining(shard)) {
+        assertThat(shards)
+            .as("the shards that node %d downloads", nodeId)
+            .filteredOn(other -> findLeader(other) >= 0 && listJoining(other).contains(nodeId))
+            .hasSizeLessThan(2);
+      }
     }
     topology = topology.withShards(shards);
-    assertThat(shards.stream().flatMap(shard -> listJoining(shard).stream()))
-        .as("the nodes that receive a replica")
-        .doesNotHaveDuplicates();
   }
 
   private List<Integer> listJoining(Shard shard) {
