@@ -126,7 +126,7 @@ def run_features(arguments: argparse.Namespace) -> bool:
     directory = arguments.output_directory
     cluster = Cluster(arguments.distribution, directory / "cluster", has_fault_hooks=True)
     with closing(cluster):
-        cluster.create_servers("init")
+        cluster.create_servers("init", "--shards", 3)
         operations = Operations(Client(cluster), Recorder(directory), uses_sync=True)
         traffic = Traffic(operations, arguments.payments_per_s, is_upgraded=True)
         traffic.start()

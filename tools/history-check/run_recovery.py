@@ -208,7 +208,7 @@ def wait_for_faults(recorder: Recorder, fault_count: int) -> None:
 def run_recovery(arguments: argparse.Namespace) -> bool:
     directory = arguments.output_directory
     with closing(HostedCluster(arguments.distribution, directory / "cluster")) as cluster:
-        cluster.create_servers("init")
+        cluster.create_servers("init", "--shards", 3)
         recorder = Recorder(directory)
         operations = Operations(Client(cluster), recorder, uses_sync=True)
         traffic = Traffic(operations, arguments.payments_per_s, is_upgraded=True)

@@ -147,7 +147,7 @@ def run_upgrade(arguments: argparse.Namespace) -> bool:
     directory = arguments.output_directory
     old, new = arguments.old_distribution, arguments.distribution
     with closing(Cluster(old, directory / "cluster")) as cluster:
-        cluster.create_servers("init")
+        cluster.create_servers("init", "--shards", 3)
         start_follower(cluster)
         client = Client(cluster)
         wallets = TerminalWallets(cluster, client)

@@ -38,6 +38,7 @@ public record ClusterLayout(
   public static final int DEFAULT_GATEWAY_PORT = 8443;
   public static final int NODE_PORT_COUNT = 2;
   public static final int GATEWAY_PORT_COUNT = 3;
+  private static final int SHARDS_PER_NODE = 4;
 
   public ClusterLayout {
     if (nodeSpecs.isEmpty() || gatewaySpecs.isEmpty()) {
@@ -52,6 +53,14 @@ public record ClusterLayout(
   public ClusterLayout(
       List<String> nodeSpecs, List<String> gatewaySpecs, int shardCount, int replicaCount) {
     this(nodeSpecs, gatewaySpecs, List.of(), shardCount, replicaCount);
+  }
+
+  /**
+   * Returns the default for a new cluster. Shards cannot be split, so it lets the same wallets use
+   * four times as many nodes later.
+   */
+  public static int selectShardCount(int nodeCount) {
+    return Math.min(SHARDS_PER_NODE * nodeCount, Limits.MAX_SHARD_COUNT);
   }
 
   public ClusterLayout withShardCount(int newShardCount) {

@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.offpay.admin.ClusterDirectory;
+import org.offpay.admin.provision.ClusterLayout;
 import org.offpay.admin.provision.ClusterProvisioner;
 import org.offpay.cli.common.OutputOption;
 import picocli.CommandLine.Command;
@@ -23,7 +24,8 @@ public final class InitCommand implements Callable<Integer> {
   @Option(
       names = "--shards",
       paramLabel = "N",
-      description = "Shards (default: one for each node).")
+      description =
+          "Shards (default: four for each node). Wallets never change their shard, so plan for growth.")
   private @Nullable Integer shardCount;
 
   @Mixin private OutputOption output;
@@ -33,7 +35,9 @@ public final class InitCommand implements Callable<Integer> {
     ClusterDirectory directory = directoryOption.getDirectory();
     ClusterProvisioner.createCluster(
         directory,
-        layout.createLayout(Objects.requireNonNullElse(shardCount, layout.getNodeCount())));
+        layout.createLayout(
+            Objects.requireNonNullElse(
+                shardCount, ClusterLayout.selectShardCount(layout.getNodeCount()))));
     output.printResult(
         directory.readConfig(),
         LayoutOptions.describeDeployment(directory, directory.listServers())
