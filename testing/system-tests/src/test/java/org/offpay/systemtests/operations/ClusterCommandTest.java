@@ -71,7 +71,7 @@ class ClusterCommandTest {
     assertThat(CommandResult.runOffpay("cluster", "down", option, "--delete").requireFailure())
         .contains("never started");
     assertThat(root.resolve("offline")).isNotEmptyDirectory();
-    assertThat(new ClusterDirectory(root).readTopology().shards()).hasSize(12);
+    assertThat(ClusterDirectory.of(root).readTopology().shards()).hasSize(12);
   }
 
   /**
