@@ -21,7 +21,7 @@ class HealingPlannerTest {
   private static final Duration HEALING_TIME = Duration.ofMinutes(15);
 
   /** Nodes 3 and 4 are spares. */
-  private final SimulatedCluster cluster = new SimulatedCluster("abcac", 3, 6, 3);
+  private final SimulatedGroups cluster = new SimulatedGroups("abcac", 3, 6, 3);
 
   @Test
   void createPlan_repeatedShortOutages_movesNothing() {
@@ -70,7 +70,7 @@ class HealingPlannerTest {
 
   @Test
   void createPlan_siteReturns_restoresReplicasAndLeadersAfterTheDelay() {
-    SimulatedCluster sites = new SimulatedCluster("abcabc", 6, 12, 3);
+    SimulatedGroups sites = new SimulatedGroups("abcabc", 6, 12, 3);
     sites.downIds.addAll(List.of(2, 5));
     sites.runFor(HEALING_TIME);
     assertThat(List.of(0, 1, 3, 4)).map(sites::countReplicas).containsOnly(9L);
@@ -89,7 +89,7 @@ class HealingPlannerTest {
 
   @Test
   void createPlan_nodeReturnsToItsZone_relievesItsSubstitute() {
-    SimulatedCluster sites = new SimulatedCluster("abcabc", 6, 12, 3);
+    SimulatedGroups sites = new SimulatedGroups("abcabc", 6, 12, 3);
     sites.downIds.add(2);
     sites.runFor(HEALING_TIME);
     assertThat(sites.countReplicas(5)).isEqualTo(12);
@@ -145,8 +145,8 @@ class HealingPlannerTest {
 
   @Test
   void createPlan_sparesAreSmall_leavesRoomOnThemAndReportsTheRest() {
-    cluster.volumeBytesByNodeId.put(3, 2 * SimulatedCluster.SHARD_BYTES);
-    cluster.volumeBytesByNodeId.put(4, 5 * SimulatedCluster.SHARD_BYTES);
+    cluster.volumeBytesByNodeId.put(3, 2 * SimulatedGroups.SHARD_BYTES);
+    cluster.volumeBytesByNodeId.put(4, 5 * SimulatedGroups.SHARD_BYTES);
     cluster.downIds.add(2);
     cluster.runFor(HEALING_TIME);
 
@@ -160,7 +160,7 @@ class HealingPlannerTest {
 
   @Test
   void createPlan_otherNodesAreBusy_waitsUntilTheyAreNot() {
-    SimulatedCluster sites = new SimulatedCluster("abcabc", 6, 6, 3);
+    SimulatedGroups sites = new SimulatedGroups("abcabc", 6, 6, 3);
     IntStream.range(0, 6).forEach(nodeId -> sites.busyCoresByNodeId.put(nodeId, 2.5));
     sites.downIds.add(2);
     sites.runFor(HEALING_TIME);
@@ -203,8 +203,8 @@ class HealingPlannerTest {
       @ForAll long seed, @ForAll boolean hasFiveReplicas) {
     Random random = new Random(seed);
     int shardCount = 1 + random.nextInt(12);
-    SimulatedCluster sites =
-        new SimulatedCluster(
+    SimulatedGroups sites =
+        new SimulatedGroups(
             "abcabcabc", 6 + random.nextInt(4), shardCount, hasFiveReplicas ? 5 : 3);
     sites.settings = sites.settings.withDelay(Duration.ofSeconds(30));
     for (int step = 0; step < 40; step++) {

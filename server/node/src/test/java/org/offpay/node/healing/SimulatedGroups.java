@@ -29,7 +29,7 @@ import org.offpay.ledgerclient.shard.ReplicaRole;
 import org.offpay.ledgerclient.shard.ReplicaStatus;
 
 /** Raft groups that follow the topology, under a planner. It checks every published placement. */
-final class SimulatedCluster {
+final class SimulatedGroups {
   static final long SHARD_BYTES = 1L << 30;
   private static final long POLL_MILLIS = 2_000;
   private static final int DOWNLOAD_POLL_COUNT = 5;
@@ -55,7 +55,7 @@ final class SimulatedCluster {
   private HealingPlanner planner;
 
   /** Each letter is a node's zone. The first {@code usedNodeCount} nodes hold the shards. */
-  SimulatedCluster(String zones, int usedNodeCount, int shardCount, int replicaCount) {
+  SimulatedGroups(String zones, int usedNodeCount, int shardCount, int replicaCount) {
     List<Node> nodes =
         IntStream.range(0, zones.length())
             .mapToObj(id -> new Node(id, new Address("db" + id, 1), zones.substring(id, id + 1), 2))
