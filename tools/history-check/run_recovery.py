@@ -169,8 +169,9 @@ def heal_lost_site(
         return any(lost_id not in shard["placement"]["replicas"] for shard in status["shards"])
 
     def is_replaced(status: dict[str, Any]) -> bool:
-        return all(lost_id not in shard["placement"]["replicas"] for shard in status["shards"]) and (
-            all(problem.startswith((lost_node, "gateway-", "the loss")) for problem in status["problems"])
+        expected_prefixes = (lost_node, "gateway-", "the loss of zone")
+        return all(problem.startswith(expected_prefixes) for problem in status["problems"]) and all(
+            lost_id not in shard["placement"]["replicas"] for shard in status["shards"]
         )
 
     def restart_healer(status: dict[str, Any]) -> bool:
@@ -182,7 +183,9 @@ def heal_lost_site(
     fault_tasks = Tasks()
     with injector.lose_site(lost_node, GATEWAYS[seed % len(GATEWAYS)]):
         # Until a member is replaced, the power loss of another stops its shard.
-        changer.wait_for_healing(restart_healer, "healing has begun, and was interrupted", is_moving=True)
+        changer.wait_for_healing(
+            restart_healer, "healing has begun, and was interrupted", is_moving=True
+        )
         changer.wait_for_healing(is_replaced, f"{lost_node} is replaced")
         for node in other_nodes:
             injector.restart_servers([node], "power_loss")
