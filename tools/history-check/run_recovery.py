@@ -139,7 +139,7 @@ def verify_status_without_majority(cluster: Cluster, injector: HostFaultInjector
 
 def replace_nodes(changer: TopologyChanger, recorder: Recorder, seed: int) -> None:
     """Replaces every founding node, and adds a shard meanwhile."""
-    changes = []
+    changes: list[Callable[[], object]] = []
     for index, node in enumerate(random.Random(seed).sample(NODES, len(NODES))):
         changes.append(partial(changer.add_node, node))
         if index == seed % len(NODES):
