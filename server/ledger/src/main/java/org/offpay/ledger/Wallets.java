@@ -1,5 +1,6 @@
 package org.offpay.ledger;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -17,6 +18,8 @@ import org.offpay.protocol.WalletId;
 
 /** The profile and account rows of a shard's wallets. */
 final class Wallets {
+  private static final int CACHED_PROFILE_COUNT = 1024;
+
   private final RowStore rows;
   private final Accounts accounts;
   private final ShardFormat format;
@@ -24,8 +27,8 @@ final class Wallets {
   private BiConsumer<WalletId, WalletProfile> profileListener = (wallet, profile) -> {};
   private BiConsumer<WalletId, StatusCause> statusListener = (wallet, cause) -> {};
 
-  /** One command checks a profile in several steps, so the latest one is kept decoded. */
-  private @Nullable CachedProfile cachedProfile;
+  /** A phone's status, balance and top-up each check its profile, within a few dispatches. */
+  private final @Nullable CachedProfile[] cachedProfiles = new CachedProfile[CACHED_PROFILE_COUNT];
 
   private record CachedProfile(WalletId wallet, WalletProfile profile) {}
 
@@ -66,8 +69,9 @@ final class Wallets {
   }
 
   private @Nullable WalletProfile findProfile(WalletId wallet) {
-    if (cachedProfile != null && cachedProfile.wallet().equals(wallet)) {
-      return cachedProfile.profile();
+    WalletProfile cached = findCachedProfile(wallet);
+    if (cached != null) {
+      return cached;
     }
     WalletProfile profile =
         Rows.read(rows, Table.PROFILE.createKey(wallet.value()), WalletProfile.class);
@@ -78,8 +82,17 @@ final class Wallets {
   }
 
   private void cacheProfile(WalletId wallet, WalletProfile profile) {
-    cachedProfile = new CachedProfile(wallet, profile);
+    cachedProfiles[selectSlot(wallet)] = new CachedProfile(wallet, profile);
     accounts.cacheStanding(wallet.value(), WalletStanding.of(profile));
+  }
+
+  private @Nullable WalletProfile findCachedProfile(WalletId wallet) {
+    CachedProfile cached = cachedProfiles[selectSlot(wallet)];
+    return cached != null && cached.wallet().equals(wallet) ? cached.profile() : null;
+  }
+
+  private static int selectSlot(WalletId wallet) {
+    return (int) HashCommon.mix(wallet.value()) & (CACHED_PROFILE_COUNT - 1);
   }
 
   /** Returns an empty string for an unknown wallet. */
@@ -171,9 +184,10 @@ final class Wallets {
   Account updateAccount(WalletId wallet, UnaryOperator<Account> change) {
     Account previous = getAccount(wallet);
     accounts.put(wallet.value(), change.apply(previous));
-    if (cachedProfile != null && cachedProfile.wallet().equals(wallet)) {
+    WalletProfile profile = previous.equals(Account.EMPTY) ? findCachedProfile(wallet) : null;
+    if (profile != null) {
       // The account may not have existed when the profile was read.
-      accounts.cacheStanding(wallet.value(), WalletStanding.of(cachedProfile.profile()));
+      accounts.cacheStanding(wallet.value(), WalletStanding.of(profile));
     }
     return previous;
   }
