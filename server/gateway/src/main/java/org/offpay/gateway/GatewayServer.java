@@ -59,9 +59,9 @@ public final class GatewayServer implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(GatewayServer.class);
   private static final int PROCESSOR_COUNT = Runtime.getRuntime().availableProcessors();
 
-  /** Sized for TLS handshakes, which run on the event loops. */
+  /** TLS handshakes run on the event loops, and take two thirds of a gateway's CPU in a storm. */
   private static final int EVENT_LOOP_COUNT =
-      Math.min(PROCESSOR_COUNT, Math.max(2, PROCESSOR_COUNT / 2));
+      Math.min(PROCESSOR_COUNT, Math.max(2, PROCESSOR_COUNT * 3 / 4));
 
   /** For all partitions: 100,000 packets a processor, which it replays in at most 14 s. */
   private static final long SPOOL_CAPACITY_BYTES = Math.min(PROCESSOR_COUNT, 8) * (32L << 20);

@@ -18,16 +18,19 @@ import io.netty.channel.socket.DatagramPacket;
 import io.netty.channel.socket.nio.NioDatagramChannel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import org.offpay.crypto.NativeCryptoProvider;
 import org.offpay.gateway.budget.ByteBudget;
+import org.offpay.gateway.http.EventLoops;
 import org.offpay.gateway.http.PollCoalescer;
 import org.offpay.protocol.sync.DatagramToken;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The UDP port of a gateway, on one event loop. */
+/** One thread's sockets on the UDP port of a gateway. */
 final class DatagramListener implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(DatagramListener.class);
 
@@ -43,27 +46,30 @@ final class DatagramListener implements AutoCloseable {
   private static final WriteBufferWaterMark SEND_QUEUE_BYTES =
       new WriteBufferWaterMark(2 << 20, 4 << 20);
 
+  /** The interval under load, unless {@link PollTimer} finds a better one. */
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+
+  private final EventLoops loops;
   private final EventLoop loop;
   private final PollTimer pollTimer;
   private final DatagramResponder responder;
   private final List<Channel> channels = new ArrayList<>();
 
-  /** Listens on {@code address}. The caller keeps ownership of {@code loop}. */
   DatagramListener(
-      InetSocketAddress address,
-      EventLoop loop,
-      PollTimer pollTimer,
-      SyncService service,
-      ByteBudget budget,
-      MeterRegistry registry)
+      InetSocketAddress address, SyncService service, ByteBudget budget, MeterRegistry registry)
       throws IOException {
-    this.loop = loop;
-    this.pollTimer = pollTimer;
+    pollTimer = new PollTimer(service::getBatchDelayNanos, System.nanoTime());
+    loops =
+        new EventLoops(
+            "datagram",
+            1,
+            POLL_INTERVAL,
+            nanos -> LockSupport.parkNanos(pollTimer.startSleep(nanos, System.nanoTime())));
+    loop = loops.listLoops().get(0);
     responder =
         new DatagramResponder(
             service, budget, NativeCryptoProvider.INSTANCE.createAesGcmCipher(), loop, registry);
-    // The system may pick a free port that another process shares.
-    boolean sharesPort = Epoll.isAvailable() && address.getPort() != 0;
+    boolean sharesPort = canSharePort(address);
     Channel first = bindSocket(address, sharesPort);
     // Linux caps a socket's buffer at net.core.rmem_max, by default 208 KiB, so sockets share a
     // port.
@@ -75,11 +81,16 @@ final class DatagramListener implements AutoCloseable {
     }
   }
 
+  /** For port 0, the system may pick one that another process shares. */
+  static boolean canSharePort(InetSocketAddress address) {
+    return Epoll.isAvailable() && address.getPort() != 0;
+  }
+
   int getPort() {
     return ((InetSocketAddress) channels.get(0).localAddress()).getPort();
   }
 
-  /** Returns the number of valid datagrams since the start. */
+  /** Returns the number of valid datagrams since the start, on all threads of the port. */
   long getRequestCount() {
     return responder.getAcceptedCount();
   }
@@ -87,6 +98,7 @@ final class DatagramListener implements AutoCloseable {
   @Override
   public void close() {
     channels.forEach(channel -> channel.close().awaitUninterruptibly());
+    loops.close();
   }
 
   private Channel bindSocket(InetSocketAddress address, boolean sharesPort) throws IOException {

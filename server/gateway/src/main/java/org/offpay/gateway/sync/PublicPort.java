@@ -2,25 +2,23 @@ package org.offpay.gateway.sync;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
-import java.time.Duration;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
 import org.offpay.cluster.config.Address;
 import org.offpay.gateway.budget.ByteBudget;
-import org.offpay.gateway.http.EventLoops;
 import org.offpay.gateway.http.HttpListener;
 import org.offpay.gateway.http.Listeners;
 import org.offpay.gateway.http.Route;
 
 /** The TCP and the UDP listener that a gateway has for phones, under one port number. */
 public final class PublicPort implements AutoCloseable {
-  /** The interval under load, unless {@link PollTimer} finds a better one. */
-  private static final Duration DATAGRAM_POLL_INTERVAL = Duration.ofMillis(10);
+  /** One loop serves about 150,000 uploads a second. The kernel divides the phones among them. */
+  private static final int DATAGRAM_LOOP_COUNT =
+      Math.min(4, Runtime.getRuntime().availableProcessors() / 4);
 
-  private final EventLoops datagramLoops;
   private final HttpListener https;
-  private final DatagramListener datagrams;
+  private final List<DatagramListener> datagrams = new ArrayList<>();
 
   /** Serves the sync message on both listeners, and {@code otherRoutes} over HTTPS. */
   public PublicPort(
@@ -35,25 +33,13 @@ public final class PublicPort implements AutoCloseable {
     routes.add(SyncRequestHandler.createRoute(service));
     // First, because UDP sockets that share a port would not notice a second gateway on it.
     https = listeners.startPublicListener(address, routes, registry);
-    PollTimer timer = new PollTimer(service::getBatchDelayNanos, System.nanoTime());
-    datagramLoops =
-        new EventLoops(
-            "datagram",
-            1,
-            DATAGRAM_POLL_INTERVAL,
-            nanos -> LockSupport.parkNanos(timer.startSleep(nanos, System.nanoTime())));
+    InetSocketAddress resolved = address.resolve();
     try {
-      datagrams =
-          new DatagramListener(
-              address.resolve(),
-              datagramLoops.listLoops().get(0),
-              timer,
-              service,
-              budget,
-              registry);
+      do {
+        datagrams.add(new DatagramListener(resolved, service, budget, registry));
+      } while (DatagramListener.canSharePort(resolved) && datagrams.size() < DATAGRAM_LOOP_COUNT);
     } catch (IOException e) {
-      https.close();
-      datagramLoops.close();
+      close();
       throw e;
     }
   }
@@ -64,19 +50,18 @@ public final class PublicPort implements AutoCloseable {
 
   /** Differs from the HTTPS port only if the address has port 0. */
   public int getDatagramPort() {
-    return datagrams.getPort();
+    return datagrams.get(0).getPort();
   }
 
   /** Returns the number of requests on both listeners since the start. */
   public long getRequestCount() {
-    return https.getRequestCount() + datagrams.getRequestCount();
+    return https.getRequestCount() + datagrams.get(0).getRequestCount();
   }
 
   /** A phone whose datagram is still in progress repeats it to another gateway. */
   @Override
   public void close() {
-    datagrams.close();
-    datagramLoops.close();
+    datagrams.forEach(DatagramListener::close);
     https.close();
   }
 }
