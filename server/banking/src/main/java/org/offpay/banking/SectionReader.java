@@ -2,8 +2,10 @@ package org.offpay.banking;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +19,7 @@ import org.offpay.api.history.StatementQuery;
 import org.offpay.api.wallet.AllowancePage;
 import org.offpay.api.wallet.DenyListUpdate;
 import org.offpay.api.wallet.PayeeIdentity;
+import org.offpay.ledger.api.query.ReadStatementSources;
 import org.offpay.ledger.api.query.ReadSyncState;
 import org.offpay.ledgerclient.LedgerClient;
 import org.offpay.ledgerclient.ReadConsistency;
@@ -55,6 +58,22 @@ public class SectionReader {
 
     public @Nullable Long findDenyListDate() {
       return denyList == null ? null : denyList.getIssuedAtMillis();
+    }
+  }
+
+  /**
+   * The shards that may have entries after a phone's cursor.
+   *
+   * @param version the statement's, read before any scan
+   * @param shards null for all
+   */
+  public record StatementPlan(long version, int shardCount, @Nullable Set<Integer> shards) {
+    public boolean isEmpty() {
+      return shards != null && shards.isEmpty();
+    }
+
+    boolean includesShard(int shard) {
+      return shards == null || shards.contains(shard);
     }
   }
 
@@ -121,36 +140,48 @@ public class SectionReader {
   }
 
   /**
-   * Returns whether a payment may have reached the wallet since the phone's last page. It waits for
-   * every shard, so that no scan is started while the statement would fail anyway.
+   * Finds what to scan for the statement after {@code holdings}. It waits for every shard, so that
+   * no scan is started while the statement would fail anyway.
+   *
+   * @param isSeller whether the home shard is to note the wallet's sources of credits
    */
-  public CompletableFuture<Boolean> checkStatementOutdated(StatusRead read, SyncHoldings holdings) {
-    boolean hasOtherVersion = holdings.versions().lacksStatement(read.status().versions());
+  public CompletableFuture<StatementPlan> planStatement(
+      StatusRead read, SyncHoldings holdings, boolean isSeller) {
     LedgerClient ledger = bank.context().ledger();
     int shardCount = read.state().shardCount();
-    return ledger
-        .checkCreditsInTransit(wallet, shardCount)
-        .thenCompose(
-            hasCredits ->
-                hasCredits || hasOtherVersion
-                    ? completedFuture(true)
-                    // A credit that has left its outbox is on the home shard by this read.
-                    : ledger
-                        .callHomeShard(wallet, new ReadSyncState(wallet, claims.key().toBytes()))
-                        .thenApply(
-                            state ->
-                                state.transferTotal() != holdings.versions().statement()
-                                    || state.shardCount() != shardCount));
+    long heldVersion = holdings.versions().statement();
+    CompletableFuture<List<Integer>> transit = ledger.listOwingShards(wallet, shardCount);
+    if (!isSeller) {
+      return transit.thenApply(
+          owingShards -> new StatementPlan(read.state().transferTotal(), shardCount, null));
+    }
+    // In this order, because a credit that has left its outbox is on the home shard by then.
+    return transit.thenCompose(
+        owingShards ->
+            ledger
+                .callHomeShard(wallet, new ReadStatementSources(wallet, heldVersion))
+                .thenApply(
+                    home -> {
+                      if (home.sourceShards() == null || home.shardCount() != shardCount) {
+                        return new StatementPlan(home.version(), home.shardCount(), null);
+                      }
+                      Set<Integer> shards = new HashSet<>(owingShards);
+                      shards.addAll(home.sourceShards());
+                      if (!shards.isEmpty() || home.version() != heldVersion) {
+                        shards.add(wallet.shard());
+                      }
+                      return new StatementPlan(home.version(), shardCount, shards);
+                    }));
   }
 
   /** An added device gets only its own entries. */
   public CompletableFuture<@Nullable StatementPage> readStatementUpdate(
-      StatusRead read, SyncHoldings holdings) {
+      StatusRead read, SyncHoldings holdings, StatementPlan plan) {
     StatementQuery query =
         StatementQuery.of(parseCursor(holdings.statementCursor()), holdings.statementLimit())
             .withDevice(read.state().device() == null ? null : DeviceId.of(claims.key()));
     return bank.statements()
-        .readUnnamedPage(wallet, query, read.state().shardCount())
+        .readUnnamedPage(wallet, query, plan.shardCount(), plan::includesShard)
         .thenApply(page -> page);
   }
 

@@ -70,12 +70,13 @@ public final class Statements {
 
   /** Reads a page with signed payments and without names, which saves two round trips. */
   CompletableFuture<StatementPage> readUnnamedPage(
-      WalletId wallet, StatementQuery requested, int shardCount) {
+      WalletId wallet, StatementQuery requested, int shardCount, IntPredicate isScanned) {
     StatementQuery query = requested.withLimit(Math.min(requested.limit(), MAX_WALLET_PAGE_SIZE));
     return readPage(
         wallet,
         query,
         shardCount,
+        isScanned,
         (events, unavailableShards) ->
             CompletableFuture.completedFuture(
                 events.stream().map(event -> StatementEntry.of(wallet, event)).toList()));
@@ -88,6 +89,7 @@ public final class Statements {
         wallet,
         query,
         state.getShardCount(),
+        shard -> true,
         (events, unavailableShards) -> view.describeEvents(bank, events, unavailableShards));
   }
 
@@ -95,9 +97,10 @@ public final class Statements {
       WalletId wallet,
       StatementQuery query,
       int shardCount,
+      IntPredicate isScanned,
       BiFunction<List<LedgerEvent>, List<Integer>, CompletableFuture<List<StatementEntry>>>
           describeEvents) {
-    return scanShards(wallet, query, shardCount)
+    return scanShards(wallet, query, shardCount, isScanned)
         .thenComposeAsync(
             answers -> {
               List<ScanStatement.Result> scans = listScans(query, answers);
@@ -129,11 +132,17 @@ public final class Statements {
    * merge needs more. A hot payee's page then reads twice its records, whatever the shard count.
    */
   private CompletableFuture<List<Optional<ScanStatement.Result>>> scanShards(
-      WalletId wallet, StatementQuery query, int shardCount) {
+      WalletId wallet, StatementQuery query, int shardCount, IntPredicate isScanned) {
+    int scannedCount = (int) IntStream.range(0, shardCount).filter(isScanned).count();
     StatementQuery share =
-        query.withLimit(Math.min(query.limit(), MIN_SHARE + 2 * query.limit() / shardCount));
+        query.withLimit(Math.min(query.limit(), MIN_SHARE + 2 * query.limit() / scannedCount));
     IntFunction<StatementQuery> firstQuery = shard -> shard == wallet.shard() ? query : share;
-    return mapShards(shardCount, shard -> scanShard(wallet, firstQuery.apply(shard), shard))
+    return mapShards(
+            shardCount,
+            shard ->
+                isScanned.test(shard)
+                    ? scanShard(wallet, firstQuery.apply(shard), shard)
+                    : CompletableFuture.completedFuture(Optional.of(createEmptyScan(query, shard))))
         .thenCompose(
             scans -> {
               IntPredicate isCut =
@@ -181,7 +190,9 @@ public final class Statements {
         .toList();
   }
 
-  /** Stands in for an unreachable shard, and leaves its component of the cursor unchanged. */
+  /**
+   * Stands in for a shard that is not scanned, and leaves its component of the cursor unchanged.
+   */
   private static ScanStatement.Result createEmptyScan(StatementQuery query, int shard) {
     long position = query.cursor() == null ? 0 : query.cursor().getPosition(shard);
     return new ScanStatement.Result(

@@ -165,13 +165,18 @@ public final class LedgerClient implements AutoCloseable {
   }
 
   /**
-   * Returns whether any of the first {@code shardCount} shards holds a credit for {@code wallet}
-   * that its home shard has not acknowledged. The home shard's own outbox does not count.
+   * Returns those of the first {@code shardCount} shards that hold an unacknowledged credit for
+   * {@code wallet}, other than its home shard. It fails unless all of them answer.
    */
-  public CompletableFuture<Boolean> checkCreditsInTransit(WalletId wallet, int shardCount) {
+  public CompletableFuture<List<Integer>> listOwingShards(WalletId wallet, int shardCount) {
     return transitReader
         .readCredits(wallet, shardCount, ReadConsistency.CONSISTENT)
-        .thenApply(answers -> answers.stream().anyMatch(answer -> !answer.credits().isEmpty()));
+        .thenApply(
+            answers ->
+                answers.stream()
+                    .filter(answer -> !answer.credits().isEmpty())
+                    .map(PendingCredits::sourceShard)
+                    .toList());
   }
 
   /** Executes {@code debit}. It succeeds if the balance covers it, credits in transit included. */
@@ -349,17 +354,11 @@ public final class LedgerClient implements AutoCloseable {
   private CompletableFuture<List<Done>> flushOutboxes(WalletId wallet) {
     FlushOutbox flush = new FlushOutbox(wallet.shard());
     return callShard(wallet.shard(), new ReadShard())
+        .thenCompose(home -> listOwingShards(wallet, home.shardCount()))
         .thenCompose(
-            home ->
-                transitReader.readCredits(wallet, home.shardCount(), ReadConsistency.CONSISTENT))
-        .thenCompose(
-            answers ->
+            shards ->
                 Futures.collectResults(
-                    Stream.concat(
-                            Stream.of(wallet.shard()),
-                            answers.stream()
-                                .filter(answer -> !answer.credits().isEmpty())
-                                .map(PendingCredits::sourceShard))
+                    Stream.concat(Stream.of(wallet.shard()), shards.stream())
                         .map(shard -> callShard(shard, flush))
                         .toList()));
   }

@@ -6,6 +6,7 @@ import org.offpay.ledger.api.DeviceRecord;
 import org.offpay.ledger.api.EntryFormat;
 import org.offpay.ledger.api.WalletProfile;
 import org.offpay.ledger.api.query.PendingCredits;
+import org.offpay.ledger.api.query.ReadStatementSources;
 import org.offpay.ledger.api.query.ReadSyncState;
 import org.offpay.protocol.WalletId;
 
@@ -32,6 +33,15 @@ record SyncStates(
         format.isAtLeast(EntryFormat.V4) ? computeStatementVersion(wallet) : -1,
         transfers.getShardCount(),
         clock.getTimeMillis());
+  }
+
+  ReadStatementSources.Result readSources(ReadStatementSources query) {
+    WalletId wallet = query.wallet();
+    long version = format.isAtLeast(EntryFormat.V4) ? computeStatementVersion(wallet) : -1;
+    return new ReadStatementSources.Result(
+        version,
+        transfers.creditSources.readSources(wallet.value(), query.heldVersion(), version),
+        transfers.getShardCount());
   }
 
   /**

@@ -26,6 +26,8 @@ final class Transfers {
   /** Bounds the time that applying one batch takes on its destination. */
   static final int MAX_BATCH_PAYEES = 4096;
 
+  final CreditSources creditSources = new CreditSources();
+
   private final int shard;
   private final ShardFormat format;
   private final ShardClock clock;
@@ -159,6 +161,7 @@ final class Transfers {
           wallets.prefetchAccounts(
               batch.payees(), index, Math.min(index + PREFETCH_COUNT, batch.payees().length));
         }
+        creditSources.recordCredit(batch.payees()[index], sourceShard);
         long amount = batch.amounts()[index];
         long countedAmount = format.isAtLeast(EntryFormat.V4) ? amount : 0;
         wallets.updateAccount(

@@ -25,6 +25,14 @@ public record SyncStatus(long bankTimeMillis, WalletVersions versions, List<Usag
     }
   }
 
+  public SyncStatus withStatementVersion(long version) {
+    return new SyncStatus(
+        bankTimeMillis,
+        new WalletVersions(
+            versions.denyList(), versions.identity(), versions.allowances(), version),
+        allowances);
+  }
+
   static int computeLength(int allowanceCount) {
     return Long.BYTES + WalletVersions.LENGTH + Short.BYTES + allowanceCount * Usage.LENGTH;
   }

@@ -12,6 +12,7 @@ import org.offpay.api.history.StatementPage;
 import org.offpay.api.wallet.AllowancePage;
 import org.offpay.api.wallet.IssuedAllowance;
 import org.offpay.banking.SectionReader;
+import org.offpay.banking.SectionReader.StatementPlan;
 import org.offpay.banking.SectionReader.StatusRead;
 import org.offpay.gateway.budget.ByteBudget;
 import org.offpay.gateway.budget.WorkClass;
@@ -20,6 +21,7 @@ import org.offpay.protocol.sync.SyncBalance;
 import org.offpay.protocol.sync.SyncExtensions;
 import org.offpay.protocol.sync.SyncHoldings;
 import org.offpay.protocol.sync.SyncRequest;
+import org.offpay.protocol.sync.WalletVersions;
 import org.offpay.transport.Futures;
 
 /**
@@ -36,6 +38,9 @@ record SectionTask(
     boolean mayReadStatement,
     ByteBudget budget,
     BooleanSupplier isAbandoned) {
+  /** The statement's version, and the page that was read after it, if any. */
+  private record StatementRead(long version, @Nullable StatementPage page) {}
+
   /** The result never fails. */
   CompletableFuture<SectionAnswer> run(CompletableFuture<?> upload) {
     CompletableFuture<@Nullable StatusRead> status = Futures.captureError(reader::readStatus);
@@ -103,7 +108,7 @@ record SectionTask(
                   issued,
                   null));
     }
-    CompletableFuture<@Nullable StatementPage> statement = readStatement(read, held);
+    CompletableFuture<StatementRead> statement = readStatement(read, held);
     CompletableFuture<@Nullable AllowancePage> allowances = reader.readAllowanceUpdate(read, held);
     // The statement needs every shard, and its failure must not withhold the other updates.
     return allowances.thenCompose(
@@ -111,35 +116,44 @@ record SectionTask(
             statement.handle(
                 (entries, error) ->
                     new SectionAnswer(
-                        read.status(),
+                        error == null
+                            ? read.status().withStatementVersion(entries.version())
+                            : read.status(),
                         balance,
                         read.findDenyListUpdate(held),
                         read.findDenyListDate(),
                         reader.findIdentityUpdate(read, held),
                         page,
-                        entries,
+                        error == null ? entries.page() : null,
                         issued,
                         error == null ? null : ErrorMapping.toProblem(error))));
   }
 
-  private CompletableFuture<@Nullable StatementPage> readStatement(
-      StatusRead read, SyncHoldings held) {
-    boolean mayBeOutdated =
-        held.versions().lacksStatement(read.status().versions())
-            || request.hasExtension(SyncExtensions.Tag.CREDITS_IN_TRANSIT);
-    if (!mayReadStatement || held.statementLimit() == 0 || !mayBeOutdated) {
-      return completedFuture(null);
+  private CompletableFuture<StatementRead> readStatement(StatusRead read, SyncHoldings held) {
+    WalletVersions versions = read.status().versions();
+    boolean isSeller = request.hasExtension(SyncExtensions.Tag.CREDITS_IN_TRANSIT);
+    if (!mayReadStatement
+        || held.statementLimit() == 0
+        || !(isSeller || held.versions().lacksStatement(versions))) {
+      return completedFuture(new StatementRead(versions.statement(), null));
     }
     return reader
-        .checkStatementOutdated(read, held)
-        .thenCompose(isOutdated -> isOutdated ? scanStatement(read, held) : completedFuture(null));
+        .planStatement(read, held, isSeller)
+        .thenCompose(
+            plan ->
+                scanStatement(read, held, plan)
+                    .thenApply(page -> new StatementRead(plan.version(), page)));
   }
 
   private CompletableFuture<@Nullable StatementPage> scanStatement(
-      StatusRead read, SyncHoldings held) {
+      StatusRead read, SyncHoldings held, StatementPlan plan) {
+    if (plan.isEmpty()) {
+      return completedFuture(null);
+    }
     return isAbandoned.getAsBoolean()
         ? CompletableFuture.failedFuture(
             new ApiException(ErrorCode.UNAVAILABLE, "a shard did not answer the section in time"))
-        : readPage(budget, held.statementLimit(), () -> reader.readStatementUpdate(read, held));
+        : readPage(
+            budget, held.statementLimit(), () -> reader.readStatementUpdate(read, held, plan));
   }
 }

@@ -22,6 +22,7 @@ import org.offpay.ledger.api.query.ListPendingCredits;
 import org.offpay.ledger.api.query.PendingCredits;
 import org.offpay.ledger.api.query.ReadEntryFormat;
 import org.offpay.ledger.api.query.ReadShard;
+import org.offpay.ledger.api.query.ReadStatementSources;
 import org.offpay.ledger.api.query.ReadSyncState;
 import org.offpay.ledger.api.query.ReadWallet;
 import org.offpay.ledger.api.query.ScanStatement;
@@ -108,6 +109,9 @@ record LoopbackNode(WalletKey walletKey) implements ShardHandler {
     if (request instanceof ReadSyncState) {
       return new ReadSyncState.Result(
           profile, null, List.of(new ReadSyncState.Usage(0, 1, 1)), 0, SHARD_COUNT, 0);
+    }
+    if (request instanceof ReadStatementSources) {
+      return new ReadStatementSources.Result(0, null, SHARD_COUNT);
     }
     if (request instanceof ListDeniedAllowances) {
       return new ListDeniedAllowances.Result(0, List.of(), List.of());

@@ -32,7 +32,9 @@ import org.offpay.protocol.crypto.SigningKey;
 import org.offpay.protocol.request.HttpCall;
 import org.offpay.protocol.request.WalletAuthorization;
 import org.offpay.protocol.sync.DatagramToken;
+import org.offpay.protocol.sync.SyncExtensions;
 import org.offpay.protocol.sync.SyncHoldings;
+import org.offpay.protocol.sync.SyncLoad;
 import org.offpay.protocol.sync.SyncRequest;
 import org.offpay.protocol.sync.SyncSection;
 import org.offpay.protocol.sync.SyncSection.BalanceRead;
@@ -67,6 +69,7 @@ final class SyntheticRequests {
   private final List<SyncSection> datagramSections;
   private final SyncHoldings holdings;
   private final SyncSection httpsSection;
+  private final List<SyncExtensions> httpsExtensions;
   private int nextPacketIndex;
 
   SyntheticRequests(OnlineKeys keys, BankInfo bank, SigningKey walletKey) {
@@ -91,12 +94,23 @@ final class SyntheticRequests {
                 WalletVersions.UNKNOWN),
             1,
             "0-0");
-    httpsSection = createClaims(true, BalanceRead.NONE).sign(bankId, walletKey, null, holdings);
+    httpsSection =
+        createClaims(true, BalanceRead.AVAILABLE).sign(bankId, walletKey, null, holdings);
     balanceRead = signRequest(PublicEndpoints.GET_BALANCE, "", new byte[0]);
     byte[] terms = ApiJson.write(new AllowanceRequest(1, SERIAL_COUNT, null, null, null));
+    FullHttpRequest issue = signRequest(PublicEndpoints.ISSUE_ALLOWANCE, "", terms);
+    SyncLoad load =
+        new SyncLoad(
+            WalletAuthorization.parseHeader(issue.headers().get("Authorization")),
+            WalletAuthorization.parseHint(issue.headers().get(WalletAuthorization.HINT_HEADER)),
+            terms);
+    httpsExtensions =
+        List.of(
+            SyncExtensions.EMPTY.with(SyncExtensions.Tag.LOAD, load.encode()),
+            SyncExtensions.EMPTY.with(SyncExtensions.Tag.CREDITS_IN_TRANSIT, new byte[0]));
     rareRequests =
         List.of(
-            signRequest(PublicEndpoints.ISSUE_ALLOWANCE, "", terms),
+            issue,
             signRequest(PublicEndpoints.GET_BALANCE, "?consistency=strong", new byte[0]),
             signRequest(PublicEndpoints.GET_STATEMENT, "?limit=1", new byte[0]));
   }
@@ -104,7 +118,8 @@ final class SyntheticRequests {
   /** Returns the requests of one connection. */
   List<FullHttpRequest> createSynchronization() {
     if (random.nextBoolean()) {
-      byte[] body = new SyncRequest(takePackets(), 1, holdings, httpsSection).encode();
+      SyncExtensions extensions = httpsExtensions.get(random.nextInt(httpsExtensions.size()));
+      byte[] body = new SyncRequest(takePackets(), 1, holdings, httpsSection, extensions).encode();
       return List.of(createRequest(new HttpCall("POST", PublicEndpoints.SYNC_PATH, body)));
     }
     FullHttpRequest call =
@@ -125,7 +140,8 @@ final class SyntheticRequests {
               taken.subList(start, Math.min(start + PACKETS_PER_DATAGRAM, taken.size())),
               section == null ? 0 : 1,
               null,
-              section);
+              section,
+              SyncExtensions.EMPTY);
       datagrams.add(token.encryptRequest(cipher, random, request.encode()));
     }
     if (random.nextInt(JUNK_UPLOAD_INTERVAL) == 0) {

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.offpay.api.ErrorCode;
 import org.offpay.api.history.StatementPage;
 import org.offpay.banking.SectionReader;
+import org.offpay.banking.SectionReader.StatementPlan;
 import org.offpay.banking.SectionReader.StatusRead;
 import org.offpay.gateway.budget.ByteBudget;
 import org.offpay.protocol.WalletId;
@@ -27,7 +28,7 @@ class SectionTaskTest {
   private final ByteBudget budget = new ByteBudget(6 << 20, () -> 0);
 
   private final List<String> reads = new ArrayList<>();
-  private final CompletableFuture<Boolean> outdatedCheck = new CompletableFuture<>();
+  private final CompletableFuture<StatementPlan> plan = new CompletableFuture<>();
   private boolean isAbandoned;
 
   @Test
@@ -58,7 +59,7 @@ class SectionTaskTest {
     CompletableFuture<SectionAnswer> answer = startSeller(completedFuture(null));
 
     isAbandoned = true;
-    outdatedCheck.complete(true);
+    plan.complete(new StatementPlan(0, 3, null));
 
     assertThat(answer.join().problem().hasCode(ErrorCode.UNAVAILABLE)).isTrue();
     assertThat(reads).containsExactly("status", "balance", "transit");
@@ -69,7 +70,7 @@ class SectionTaskTest {
     CompletableFuture<SectionAnswer> answer = startSeller(completedFuture(null));
     assertThat(reads).doesNotContain("statement");
 
-    outdatedCheck.complete(true);
+    plan.complete(new StatementPlan(0, 3, null));
 
     assertThat(answer.join().problem()).isNull();
     assertThat(reads).containsExactly("status", "balance", "transit", "statement");
@@ -102,14 +103,14 @@ class SectionTaskTest {
           }
 
           @Override
-          public CompletableFuture<Boolean> checkStatementOutdated(
-              StatusRead read, SyncHoldings held) {
-            return recordRead("transit", outdatedCheck);
+          public CompletableFuture<StatementPlan> planStatement(
+              StatusRead read, SyncHoldings held, boolean isSeller) {
+            return recordRead("transit", plan);
           }
 
           @Override
           public CompletableFuture<StatementPage> readStatementUpdate(
-              StatusRead read, SyncHoldings held) {
+              StatusRead read, SyncHoldings held, StatementPlan planned) {
             return recordRead("statement", completedFuture(null));
           }
         };

@@ -105,6 +105,7 @@ import org.offpay.ledger.api.query.ReadSnapshotFunds;
 import org.offpay.ledger.api.query.ReadSnapshotRows;
 import org.offpay.ledger.api.query.ReadSnapshotSummary;
 import org.offpay.ledger.api.query.ReadStatement;
+import org.offpay.ledger.api.query.ReadStatementSources;
 import org.offpay.ledger.api.query.ReadStatusCause;
 import org.offpay.ledger.api.query.ReadSyncState;
 import org.offpay.ledger.api.query.ReadWallet;
@@ -237,7 +238,8 @@ public final class ShardCodec {
           RecordRefusal.OfAmendment.class,
           EraseWallet.class,
           EraseRegistration.class,
-          ReadWalletSettings.class);
+          ReadWalletSettings.class,
+          ReadStatementSources.class);
 
   private static final ClassValue<Class<?>> RESULT_TYPES =
       new ClassValue<>() {

@@ -52,6 +52,7 @@ import org.offpay.ledger.api.query.ReadExpiry;
 import org.offpay.ledger.api.query.ReadNames;
 import org.offpay.ledger.api.query.ReadPendingCredits;
 import org.offpay.ledger.api.query.ReadShard;
+import org.offpay.ledger.api.query.ReadStatementSources;
 import org.offpay.ledger.api.query.ReadSyncState;
 import org.offpay.ledger.api.query.ReadWallet;
 import org.offpay.ledger.api.query.ScanStatement;
@@ -97,6 +98,7 @@ final class RequestPermissions {
           ListPendingCredits.class,
           ReadPendingCredits.class,
           ReadShard.class,
+          ReadStatementSources.class,
           ReadSyncState.class,
           ReadWallet.class,
           ScanStatement.class);

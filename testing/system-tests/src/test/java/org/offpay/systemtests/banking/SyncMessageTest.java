@@ -25,6 +25,7 @@ import org.offpay.admin.ServerId;
 import org.offpay.admin.provision.ClusterProvisioner;
 import org.offpay.api.bank.Registration;
 import org.offpay.api.bank.TransactionRequest;
+import org.offpay.api.history.Cursor;
 import org.offpay.api.history.StatementEntry;
 import org.offpay.api.history.StatementPage;
 import org.offpay.api.wallet.AllowanceRequest;
@@ -198,6 +199,26 @@ class SyncMessageTest {
       TestCluster.waitUntilAsserted(
           () -> assertThat(readSales(seller, readStatementVersion(seller), nextCursor)).isNull());
     }
+  }
+
+  @Test
+  void statement_creditHasArrivedFromOneShard_scansThatAndTheHomeShard() throws IOException {
+    SampleWallet seller = cluster.test.createWallet(1);
+    SamplePayer payer = cluster.test.createPayer(2);
+    Cursor start = readSales(seller, -1, "").nextCursor();
+    long version = readStatementVersion(seller);
+    // This moves the end of shard 0, to which a scan would advance the cursor.
+    cluster.test.createPayer(0);
+
+    cluster.test.settlePayment(payer.createPayment(0, seller, 100));
+    TestCluster.waitUntilAsserted(
+        () -> assertThat(readStatementVersion(seller)).isNotEqualTo(version));
+    StatementPage page = readSales(seller, version, start.toString());
+
+    assertThat(page.entries()).extracting(StatementEntry::balanceChange).containsExactly(100L);
+    assertThat(page.nextCursor().getPosition(0)).isEqualTo(start.getPosition(0));
+    assertThat(readSales(seller, -1, start.toString()).nextCursor().getPosition(0))
+        .isGreaterThan(start.getPosition(0));
   }
 
   @Test

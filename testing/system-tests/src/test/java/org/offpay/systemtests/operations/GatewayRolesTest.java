@@ -45,7 +45,7 @@ class GatewayRolesTest {
       EnrolKey FileRestoreClaim IssueAllowance IssueCappedAllowance Refund RefundById OfAllowance
       OfRefund OfRefundById FlushOutbox PutDocument ReportBacklog FindDevice GetDocument
       ListAllowances ListDeniedAllowances ListPayments ListRestoreClaims ReadEntryFormat ReadNames
-      ListPendingCredits
+      ListPendingCredits ReadStatementSources
       ReadPendingCredits ReadShard ReadWallet ScanStatement FileClaim OfRepeatedRefund
       ReadSyncState HoldClaim HoldRefund CheckRevokedKey RecordDecline ListDeclines
       """;
