@@ -23,8 +23,10 @@ import org.offpay.io.CriticalThreads;
 import org.offpay.io.DurableFiles;
 import org.offpay.ledgerclient.admin.RecoveryConsent;
 import org.offpay.ledgerclient.document.DocumentWatcher;
+import org.offpay.ledgerclient.placement.ShardStatus;
 import org.offpay.ledgerclient.shard.ReplicaRole;
 import org.offpay.ledgerclient.shard.ReplicaStatus;
+import org.offpay.ledgerclient.shard.ShardClient;
 import org.offpay.node.replica.ReplicaDirectory;
 import org.offpay.node.replica.ShardReplica;
 import org.offpay.transport.Futures;
@@ -55,20 +57,24 @@ final class HostedReplicas implements AutoCloseable {
   private final int nodeId;
   private final DataDirectory dataDirectory;
   private final DocumentWatcher<Topology> topologySource;
+  private final ShardClient client;
   private final ReplicaFactory replicaFactory;
   private final Map<Integer, ShardReplica> replicas = new ConcurrentHashMap<>();
   private final Map<Integer, String> failures = new ConcurrentHashMap<>();
   private final Map<Integer, Long> lastRestartNanos = new HashMap<>();
+  private final Map<Integer, CompletableFuture<Boolean>> removalChecks = new HashMap<>();
   private final ScheduledExecutorService scheduler = CriticalThreads.createScheduler("replicas");
 
   HostedReplicas(
       int nodeId,
       DataDirectory dataDirectory,
       DocumentWatcher<Topology> topologySource,
+      ShardClient client,
       ReplicaFactory replicaFactory) {
     this.nodeId = nodeId;
     this.dataDirectory = dataDirectory;
     this.topologySource = topologySource;
+    this.client = client;
     this.replicaFactory = replicaFactory;
     reconcileShards();
     scheduler.scheduleWithFixedDelay(
@@ -144,6 +150,12 @@ final class HostedReplicas implements AutoCloseable {
 
   private void startIfDue(int shard, Topology topology) throws IOException {
     if (failures.containsKey(shard)) {
+      if (pollRemoval(topology.getShard(shard))) {
+        FileUtils.deleteDirectory(dataDirectory.getReplicaDirectory(shard).path().toFile());
+        failures.remove(shard);
+        LOGGER.info("Deleted the failed replica of shard {}, which has left its group", shard);
+        return;
+      }
       Long previousNanos = lastRestartNanos.get(shard);
       if (previousNanos != null && System.nanoTime() - previousNanos < MIN_RESTART_INTERVAL_NANOS) {
         return;
@@ -159,6 +171,27 @@ final class HostedReplicas implements AutoCloseable {
       LOGGER.info("Started the replica of shard {}", shard);
     }
     failures.remove(shard);
+    removalChecks.remove(shard);
+  }
+
+  /**
+   * A failed replica cannot find out that it was replaced, and would keep its disk full. Returns
+   * whether the previous check found the shard complete without this node, and starts the next.
+   */
+  private boolean pollRemoval(Topology.Shard placement) {
+    if (placement.replicas().contains(nodeId)) {
+      removalChecks.remove(placement.id());
+      return false;
+    }
+    CompletableFuture<Boolean> check =
+        removalChecks.computeIfAbsent(
+            placement.id(),
+            shard ->
+                Futures.collectSuccesses(
+                        placement.replicas().stream().map(client::getNodeStatus).toList())
+                    .thenApply(
+                        nodes -> ShardStatus.fromReports(placement, nodes).isFullyReplicated()));
+    return check.isDone() && removalChecks.remove(placement.id(), check) && check.join();
   }
 
   private void reconcileReplica(int shard, ShardReplica replica, Topology topology)

@@ -173,7 +173,9 @@ public final class NodeServer implements AutoCloseable {
                 margin,
                 selectStoreLimits(shard, current.getShardsOn(nodeId)));
     HostedReplicas replicas =
-        addComponent(new HostedReplicas(nodeId, dataDirectory, topology, replicaFactory));
+        addComponent(
+            new HostedReplicas(
+                nodeId, dataDirectory, topology, client.getShardClient(), replicaFactory));
     warmUp.stopUnderLoad(replicas::listStatuses);
     ScheduledExecutorService clockThread = CriticalThreads.createScheduler("clock");
     components.push(clockThread::shutdown);

@@ -3,11 +3,13 @@ package org.offpay.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 import static org.offpay.node.TestNodes.waitUntil;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -190,6 +192,31 @@ class NodeServerTest {
     assertThat(nodes.fetchMonitoringPage(0, "/metrics"))
         .contains("{shard=\"2\"}")
         .doesNotContain("{shard=\"0\"}");
+  }
+
+  @Test
+  void updateTopology_replicaThatCannotStartIsReplaced_isDeletedOnlyAfterwards()
+      throws IOException {
+    nodes.stopNodes(2);
+    Path replica = nodes.getDataDirectory(2).resolve("shard-1");
+    FileUtils.deleteDirectory(replica.resolve("raft/current").toFile());
+    Files.createFile(replica.resolve("raft/current"));
+    nodes.launchNodes(2);
+    Topology.Shard moved = new Topology.Shard(1, List.of(0, 1, 3), 1, Topology.ShardState.ACTIVE);
+    long version =
+        nodes
+            .operator
+            .getTopologyWatcher()
+            .update(topology -> topology.withShards(List.of(topology.getShard(0), moved)))
+            .join()
+            .version();
+    waitUntil(() -> nodes.getStatus(2).topologyVersion() == version);
+    await().during(Duration.ofSeconds(1)).until(() -> Files.exists(replica));
+
+    nodes.startNodes(3);
+
+    nodes.waitUntilReady(2);
+    assertThat(replica).doesNotExist();
   }
 
   @Test
