@@ -90,6 +90,9 @@ public interface RaftGroup<P extends Proposal> extends AutoCloseable {
   /** Returns whether the group has had {@link RecoveryConsent#EXPORT_ONLY}, which is permanent. */
   boolean isExportOnly();
 
+  /** Returns the duration of the recent fsyncs, without taking the library's locks. */
+  long getSyncMillis();
+
   /** Begins a planned stop, which a reboot may follow. {@link #close} waits for its end. */
   void startShutdown();
 

@@ -196,6 +196,10 @@ final class ActiveReplica<P extends Proposal> {
     return members;
   }
 
+  long getSyncMillis() {
+    return health.getSyncMillis();
+  }
+
   int getCommonEntryFormat() {
     int format = latestEntryFormat;
     if (storage.getVotes().getTerm() >= RecoveryRounds.EXPORT_ONLY_TERM) {

@@ -234,6 +234,12 @@ public final class Replica<P extends Proposal> implements RaftGroup<P> {
   }
 
   @Override
+  public long getSyncMillis() {
+    ActiveReplica<P> replica = active;
+    return replica == null ? 0 : replica.getSyncMillis();
+  }
+
+  @Override
   public void startShutdown() {
     isShutdownPlanned = true;
     stopRequest.complete(new Stop(ReplicaRole.CLOSED, ""));

@@ -7,9 +7,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntSupplier;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.offpay.cluster.monitoring.StageTimers;
@@ -41,6 +43,13 @@ public final class Proposer implements AutoCloseable {
    */
   private static final Duration MAX_ENTRY_INTERVAL = Duration.ofMillis(200);
 
+  private static final long SLOW_SYNC_MILLIS = 1_000;
+
+  /** Lets the calls that have waited for a leader share its first entry. */
+  private static final Duration FIRST_TICK_DELAY = Duration.ofSeconds(2);
+
+  private static final Duration NEXT_TICK_DELAY = Duration.ofSeconds(1);
+
   private final Executor readExecutor;
   private final StageTimers stageTimers;
   private final SubmissionQueue queue;
@@ -50,6 +59,10 @@ public final class Proposer implements AutoCloseable {
 
   /** The monotonic time of this leader's previous entry, or of the start of its term. */
   private final AtomicLong previousEntryMillis = new AtomicLong(Long.MAX_VALUE);
+
+  private final AtomicInteger unappliedEntryCount = new AtomicInteger();
+  private volatile long idleEndNanos = System.nanoTime();
+  private volatile LongSupplier syncMillis = () -> 0;
 
   /** {@code readExecutor} runs the reads that the apply thread does not. */
   public Proposer(Executor readExecutor, StageTimers stageTimers) {
@@ -67,6 +80,7 @@ public final class Proposer implements AutoCloseable {
       RaftGroup<ProposedEntry> group,
       IntSupplier formatVersion,
       LongFunction<EntryTiming> timingFactory) {
+    syncMillis = group::getSyncMillis;
     CriticalThreads.startThread(
         threadName, () -> proposeUntilClosed(group, formatVersion, timingFactory));
   }
@@ -108,12 +122,22 @@ public final class Proposer implements AutoCloseable {
     return pending.result();
   }
 
-  /**
-   * Proposes the first entry of a term, whose elapsed time excludes the time without this leader.
-   */
+  /** Begins a term, whose first entry's elapsed time excludes the time without this leader. */
   public void startTerm() {
     previousEntryMillis.set(TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
-    requestTick();
+    idleEndNanos = System.nanoTime() + FIRST_TICK_DELAY.toNanos();
+    requestOptionalTick();
+  }
+
+  /**
+   * As {@link #requestTick}, but on a very slow disk only once that has been idle. There, an empty
+   * entry delays the next payment, and the election after a crash, by a whole append.
+   */
+  public void requestOptionalTick() {
+    if (syncMillis.getAsLong() < SLOW_SYNC_MILLIS
+        || (unappliedEntryCount.get() == 0 && System.nanoTime() - idleEndNanos >= 0)) {
+      requestTick();
+    }
   }
 
   /** Ensures that another entry is proposed, which advances time and runs one maintenance step. */
@@ -177,10 +201,13 @@ public final class Proposer implements AutoCloseable {
     } else {
       reads.runAfterEntry(entry.getResult());
     }
+    unappliedEntryCount.incrementAndGet();
     entry
         .getResult()
         .whenComplete(
             (result, error) -> {
+              idleEndNanos = System.nanoTime() + NEXT_TICK_DELAY.toNanos();
+              unappliedEntryCount.decrementAndGet();
               queue.finishBatch();
               for (int index = 0; index < commands.size(); index++) {
                 if (error == null) {

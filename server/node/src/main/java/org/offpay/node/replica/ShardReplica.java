@@ -530,7 +530,7 @@ public final class ShardReplica implements AutoCloseable {
     try {
 
       if (group.isLeader()) {
-        proposer.requestTick();
+        proposer.requestOptionalTick();
         if (!group.isExportOnly()) {
           transferSender.flushPendingOutboxes();
         }

@@ -12,6 +12,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -37,6 +38,7 @@ import org.offpay.protocol.WalletId;
 @Timeout(60)
 class ProposerTest {
   private final BlockingQueue<ProposedEntry> proposed = new LinkedBlockingQueue<>();
+  private volatile long syncMillis;
   private Executor readExecutor = Runnable::run;
   private final Proposer proposer =
       new Proposer(task -> readExecutor.execute(task), new StageTimers());
@@ -70,6 +72,25 @@ class ProposerTest {
 
     assertThat(first.join()).containsExactly(10, 11, 10);
     assertThat(second.join()).containsExactly(12, 11);
+  }
+
+  @Test
+  void requestOptionalTick_slowDisk_neverPrecedesOrFollowsAPaymentAtOnce()
+      throws InterruptedException {
+    syncMillis = 3_000;
+    startProposer();
+    proposer.startTerm();
+    assertThat(proposed.poll(100, TimeUnit.MILLISECONDS)).isNull();
+    CompletableFuture<long[]> decisions = submitPayments(1, 0);
+    ProposedEntry entry = proposed.take();
+    proposer.requestOptionalTick();
+    completeEntry(entry, 10);
+    assertThat(decisions.join()).containsExactly(10);
+    assertThat(proposed.poll(100, TimeUnit.MILLISECONDS)).isNull();
+
+    while (proposed.poll(100, TimeUnit.MILLISECONDS) == null) {
+      proposer.requestOptionalTick();
+    }
   }
 
   @Test
@@ -221,6 +242,7 @@ class ProposerTest {
                 (group, method, arguments) ->
                     switch (method.getName()) {
                       case "getMajorityTimeMillis" -> 1L;
+                      case "getSyncMillis" -> syncMillis;
                       case "awaitReadIndex" -> {
                         CompletableFuture<Long> readIndex = new CompletableFuture<>();
                         readIndexes.add(readIndex);
