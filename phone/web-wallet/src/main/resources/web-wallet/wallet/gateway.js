@@ -1,4 +1,4 @@
-/** HTTP calls to the gateway that serves this app. */
+/** HTTP calls to the bank's gateways. */
 
 import { concatBytes, decodeHex, encodeBase64Url, encodeUtf8 } from "../protocol/bytes.js";
 import { decodeValue, TEXT } from "../protocol/codec.js";
@@ -6,7 +6,7 @@ import { REQUEST_CLAIMS } from "../protocol/messages.js";
 import { computeDigest, computeMessageHint, signMessage } from "../protocol/signatures.js";
 import { SYNC_REQUEST, SYNC_RESPONSE } from "../protocol/sync.js";
 import { createClock } from "./clock.js";
-import { fetchHedged } from "./hedged-fetch.js";
+import { fetchHedged, findWaitMillis } from "./hedged-fetch.js";
 import { WalletError } from "./wallet-error.js";
 
 /** @import { Problem, SyncUpdates } from "../../../types/api.js" */
@@ -144,10 +144,11 @@ export async function sendSyncRequest(request) {
     body: SYNC_REQUEST.encode(request),
   };
   try {
-    return await sendRequest("/v1/sync", options, (body) => {
+    return await sendRequest("/v1/sync", options, (body, waitMillis) => {
       const response = decodeValue(SYNC_RESPONSE, body);
       const updates = response.updates.length > 0 ? parseJson(response.updates) : {};
-      return { response, updates: /** @type {SyncUpdates} */ (updates) };
+      const retryAfterMillis = waitMillis ?? 1000 * response.retryAfterSeconds;
+      return { response, updates: /** @type {SyncUpdates} */ (updates), retryAfterMillis };
     });
   } catch (error) {
     // During a rolling upgrade, a gateway of release 0.5.0 may answer an app that is already new.
@@ -172,7 +173,7 @@ function parseJson(body) {
  * @template T
  * @param {string} target
  * @param {RequestInit & { body?: string | Bytes }} options
- * @param {(body: Bytes) => T} parseBody
+ * @param {(body: Bytes, waitMillis: number | undefined) => T} parseBody
  */
 async function sendRequest(target, options, parseBody) {
   const throwNoAnswer = () => {
@@ -190,12 +191,11 @@ async function sendRequest(target, options, parseBody) {
   }
   if (!response.ok) {
     const problem = await response.json().catch(() => null);
-    const retryAfterSeconds = Number(response.headers.get("Retry-After")) || 0;
-    throw new GatewayError(response.status, problem ?? {}, 1000 * retryAfterSeconds);
+    throw new GatewayError(response.status, problem ?? {}, findWaitMillis(response));
   }
   const body = new Uint8Array(await response.arrayBuffer().catch(throwNoAnswer));
   try {
-    return parseBody(body);
+    return parseBody(body, findWaitMillis(response));
   } catch {
     throw new GatewayError(0, { code: INTERCEPTED });
   }

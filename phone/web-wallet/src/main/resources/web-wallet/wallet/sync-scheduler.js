@@ -1,4 +1,5 @@
 import { GatewayError } from "./gateway.js";
+import { refreshGatewayList } from "./hedged-fetch.js";
 import { synchronizeWallet } from "./online.js";
 import { listPackets } from "./relay.js";
 
@@ -65,6 +66,7 @@ export class SyncScheduler {
       await synchronizeWallet(this.#store, () => (this.#backoffMillis = MIN_BACKOFF_MILLIS));
       if ((await listPackets(this.#store)).length > 0) this.#scheduleRetry(0);
       else this.#scheduleRefresh();
+      void refreshGatewayList();
       this.lastError = undefined;
       this.#succeededAtMillis = Date.now();
     } catch (error) {

@@ -162,7 +162,7 @@ export class SyncSession {
       hasSection: batch.length === unsent.length,
     });
     itemCounts.delete(store);
-    const { response, updates } = await sendSyncRequest(request);
+    const { response, updates, retryAfterMillis } = await sendSyncRequest(request);
     itemCounts.set(store, Math.min(GROWTH_FACTOR * itemCount, MAX_ITEM_COUNT));
     for (const [digest] of batch) this.#sentDigests.add(digest);
 
@@ -171,7 +171,7 @@ export class SyncSession {
     await this.#storeVerdicts(response);
     if (response.status) await this.#storeUpdates(response.status, updates, position);
     if (response.retryAfterSeconds > 0) {
-      throw new GatewayError(429, { code: "overloaded" }, 1000 * response.retryAfterSeconds);
+      throw new GatewayError(429, { code: "overloaded" }, retryAfterMillis);
     }
     if (!request.section) return false;
     if (await this.#recordAnswer(response, updates)) return true;

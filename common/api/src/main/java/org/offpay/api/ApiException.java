@@ -1,6 +1,8 @@
 package org.offpay.api;
 
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.offpay.protocol.upload.RefusalScope;
 
 /** A refused or failed request: thrown by a gateway's handlers, and again by the client. */
 public final class ApiException extends RuntimeException {
@@ -11,15 +13,21 @@ public final class ApiException extends RuntimeException {
   private final transient Problem problem;
 
   private final Duration retryAfter;
+  private final @Nullable RefusalScope scope;
 
   public ApiException(Problem problem) {
     this(problem, Duration.ZERO);
   }
 
   public ApiException(Problem problem, Duration retryAfter) {
+    this(problem, retryAfter, null);
+  }
+
+  public ApiException(Problem problem, Duration retryAfter, @Nullable RefusalScope scope) {
     super(problem.code() + ": " + problem.detail());
     this.problem = problem;
     this.retryAfter = retryAfter;
+    this.scope = scope;
   }
 
   public ApiException(ErrorCode code, String detail) {
@@ -33,6 +41,11 @@ public final class ApiException extends RuntimeException {
   /** Returns the response's {@code Retry-After}, or zero. */
   public Duration getRetryAfter() {
     return retryAfter;
+  }
+
+  /** Returns what the {@code Retry-After} is for, or null if the response does not say. */
+  public @Nullable RefusalScope getScope() {
+    return scope;
   }
 
   /** Returns whether the problem has the code {@code expected}. */

@@ -13,6 +13,7 @@ import org.offpay.api.wallet.DeclinePage;
 import org.offpay.api.wallet.DeclineRequest;
 import org.offpay.api.wallet.DenyListUpdate;
 import org.offpay.api.wallet.EnrolmentRequest;
+import org.offpay.api.wallet.GatewayList;
 import org.offpay.api.wallet.IssuedAllowance;
 import org.offpay.api.wallet.PayeeIdentity;
 import org.offpay.api.wallet.RefundRequest;
@@ -41,6 +42,13 @@ public final class PublicEndpoints {
           "/v1/keys",
           BankInfo.class,
           "Read the certified keys, the currency and the allowance limits");
+  public static final Endpoint<Void, GatewayList> LIST_GATEWAYS =
+      TABLE.addRead(
+          "listGateways",
+          Access.PUBLIC,
+          "/v1/gateways",
+          GatewayList.class,
+          "List the public gateways, their sites, and which are down or busy");
   public static final Endpoint<Void, DenyListUpdate> GET_DENY_LIST =
       TABLE.addRead(
           "getDenyList",

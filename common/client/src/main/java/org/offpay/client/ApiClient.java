@@ -7,8 +7,8 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.URI;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import okhttp3.ConnectionPool;
@@ -16,11 +16,12 @@ import okhttp3.EventListener;
 import okhttp3.OkHttpClient;
 import org.offpay.api.ApiException;
 import org.offpay.api.ErrorCode;
+import org.offpay.protocol.upload.RefusalScope;
 
 /**
  * Sends calls to one listener of a cluster's gateways, and blocks. It stays with one gateway until
- * that fails, is silent or leaves a packet undecided, then tries the others in turn, as {@link
- * RetrySchedule} prescribes. Safe for concurrent use.
+ * that fails, is silent or leaves a packet undecided, then tries others, as {@link GatewayFailover}
+ * prescribes. Safe for concurrent use.
  */
 public final class ApiClient implements Closeable {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
@@ -28,29 +29,26 @@ public final class ApiClient implements Closeable {
   private static final int MAX_IDLE_CONNECTIONS = 64;
   private static final long IDLE_CONNECTION_SECONDS = 20;
 
+  record Reply<R>(R result, int gatewayIndex) {}
+
   private final OkHttpClient http;
-  private final List<URI> gateways;
+  private final GatewaySelector selector;
   private final Duration retryTimeout;
-  private volatile int preferredIndex;
 
   /** Creates a client that tries each of {@code gateways} at most once, and never waits. */
   public ApiClient(List<URI> gateways, ClientTls tls) {
-    this(createHttpClient(tls), gateways, Duration.ZERO);
+    this(createHttpClient(tls), createSelector(new GatewayDirectory(gateways)), Duration.ZERO);
   }
 
-  private ApiClient(OkHttpClient http, List<URI> gateways, Duration retryTimeout) {
-    if (gateways.isEmpty()) {
-      throw new IllegalArgumentException("gateways must not be empty");
-    }
+  private ApiClient(OkHttpClient http, GatewaySelector selector, Duration retryTimeout) {
     this.http = http;
-    this.gateways = new ArrayList<>(gateways);
+    this.selector = selector;
     this.retryTimeout = retryTimeout;
-    this.preferredIndex = ThreadLocalRandom.current().nextInt(gateways.size());
   }
 
   /** Returns a client on the same connections that retries, with backoff, for {@code timeout}. */
   public ApiClient withRetryTimeout(Duration timeout) {
-    return new ApiClient(http, gateways, timeout);
+    return new ApiClient(http, selector, timeout);
   }
 
   /**
@@ -60,13 +58,13 @@ public final class ApiClient implements Closeable {
   public ApiClient withResponseTimeout(Duration timeout) {
     return new ApiClient(
         http.newBuilder().readTimeout(timeout).writeTimeout(timeout).build(),
-        gateways,
+        selector,
         retryTimeout);
   }
 
   /** Returns a client on the same connections that starts at a random gateway, to spread load. */
   public ApiClient withRandomGateway() {
-    return new ApiClient(http, gateways, retryTimeout);
+    return new ApiClient(http, createSelector(selector.getDirectory()), retryTimeout);
   }
 
   /**
@@ -77,39 +75,51 @@ public final class ApiClient implements Closeable {
    * @throws IOException if the last attempt got no answer; the call may have taken effect
    */
   public <R> R execute(ApiCall<R> call) throws IOException {
+    return send(call).result();
+  }
+
+  /** Like {@link #execute}, but also tells which gateway answered. */
+  <R> Reply<R> send(ApiCall<R> call) throws IOException {
     long startNanos = System.nanoTime();
-    RetrySchedule schedule = new RetrySchedule(gateways.size(), ThreadLocalRandom.current());
-    for (int nextIndex = preferredIndex; ; ) {
-      int firstIndex = nextIndex;
-      HedgedCall<R> hedged =
-          new HedgedCall<>(
-              (offset, siblings) ->
-                  new HttpAttempt<>(
-                      http, gateways.get(wrapIndex(firstIndex + offset)), call, siblings),
-              gateways.size());
+    GatewayFailover failover = new GatewayFailover(selector, ThreadLocalRandom.current());
+    while (true) {
+      HedgedCall<R> hedged = new HedgedCall<>(index -> http, selector, failover, call);
       try {
         R result = hedged.execute();
         // A gateway that is cut off from a shard still answers an upload with status 200.
         boolean isPartial = call.decoder().isPartial(result);
-        preferredIndex = wrapIndex(firstIndex + hedged.getFinishedIndex() + (isPartial ? 1 : 0));
-        return result;
+        failover.recordAnswer(hedged.getFinishedIndex(), isPartial, System.nanoTime());
+        if (isPartial) {
+          leaveBalancedGateway();
+        }
+        return new Reply<>(result, hedged.getFinishedIndex());
       } catch (IOException e) {
-        nextIndex = wrapIndex(firstIndex + hedged.getAttemptCount());
-        schedule.recordHedges(hedged.getAttemptCount() - 1);
-        if (!waitForRetry(schedule.drawDelayMillis(RetrySchedule.NO_RESPONSE, 0), startNanos)) {
+        long delayMillis =
+            failover.finishRound(
+                hedged.getFinishedIndex(),
+                RetrySchedule.NO_RESPONSE,
+                /* retryAfterMillis= */ 0,
+                /* scope= */ null,
+                System.nanoTime());
+        if (!waitForRetry(delayMillis, startNanos)) {
           throw e;
         }
       } catch (ApiException e) {
         // An open write waits for other writes, which can take days.
-        boolean isFinal = !e.isRetryable() || e.hasCode(ErrorCode.WRITE_OPEN);
-        preferredIndex = wrapIndex(firstIndex + hedged.getFinishedIndex() + (isFinal ? 0 : 1));
-        if (isFinal) {
+        if (!e.isRetryable() || e.hasCode(ErrorCode.WRITE_OPEN)) {
+          selector.recordAnswer(hedged.getFinishedIndex());
           throw e;
         }
-        nextIndex = wrapIndex(firstIndex + hedged.getAttemptCount());
-        schedule.recordHedges(hedged.getAttemptCount() - 1);
+        if (e.getScope() == RefusalScope.GATEWAY || !e.hasCode(ErrorCode.OVERLOADED)) {
+          leaveBalancedGateway();
+        }
         long delayMillis =
-            schedule.drawDelayMillis(e.getProblem().status(), e.getRetryAfter().toMillis());
+            failover.finishRound(
+                hedged.getFinishedIndex(),
+                e.getProblem().status(),
+                e.getRetryAfter().toMillis(),
+                e.getScope(),
+                System.nanoTime());
         if (!waitForRetry(delayMillis, startNanos)) {
           throw e;
         }
@@ -123,28 +133,28 @@ public final class ApiClient implements Closeable {
     http.connectionPool().evictAll();
   }
 
-  int getPreferredIndex() {
-    return preferredIndex;
-  }
-
-  void setPreferredIndex(int index) {
-    preferredIndex = index;
-  }
-
-  List<URI> getGateways() {
-    return gateways;
+  GatewaySelector getSelector() {
+    return selector;
   }
 
   /** Waits as after status 429, or returns false at once if that would pass the retry timeout. */
   boolean waitForCapacity(Duration retryAfter, long startNanos) throws InterruptedIOException {
     return waitForRetry(
-        new RetrySchedule(gateways.size(), ThreadLocalRandom.current())
+        new RetrySchedule(selector.getGatewayCount(), ThreadLocalRandom.current())
             .drawDelayMillis(ErrorCode.OVERLOADED.getHttpStatus(), retryAfter.toMillis()),
         startNanos);
   }
 
-  private int wrapIndex(int index) {
-    return index % gateways.size();
+  /** A lone URL may be a load balancer's, which chooses a gateway for each new connection. */
+  private void leaveBalancedGateway() {
+    if (selector.getDirectory().getUrls().stream().distinct().count() == 1) {
+      http.connectionPool().evictAll();
+    }
+  }
+
+  private static GatewaySelector createSelector(GatewayDirectory directory) {
+    Random random = new Random();
+    return new GatewaySelector(directory, random.nextInt(directory.getUrls().size()), random);
   }
 
   private static OkHttpClient createHttpClient(ClientTls tls) {

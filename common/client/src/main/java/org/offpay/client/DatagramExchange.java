@@ -10,10 +10,8 @@ import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import javax.crypto.Cipher;
 import org.jspecify.annotations.Nullable;
-import org.offpay.client.DatagramRouter.Route;
 import org.offpay.protocol.PacketHeader;
 import org.offpay.protocol.encoding.MalformedMessageException;
 import org.offpay.protocol.sync.DatagramToken;
@@ -37,8 +35,8 @@ public final class DatagramExchange {
   /** The timeout before a round trip is measured, and the silence after which HTTPS starts. */
   public static final long FIRST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private static final long PROBE_DELAY_NANOS =
-      TimeUnit.MILLISECONDS.toNanos(RetrySchedule.PROBE_DELAY_MILLIS);
+  /** The silence after which one datagram goes to another site, as in RFC 8305. */
+  private static final long PROBE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
   /** Covers the spread of a busy gateway's response times. */
   private static final long MIN_TIMEOUT_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -59,8 +57,13 @@ public final class DatagramExchange {
    * in progress, the request is repeated and another response follows.
    *
    * @param newTokens those of the response that the phone may keep
+   * @param retryAfterSeconds how long the phone must wait; 0 if another gateway may have capacity
    */
-  public record Answer(int[] packetIndexes, SyncResponse response, List<DatagramToken> newTokens) {}
+  public record Answer(
+      int[] packetIndexes,
+      SyncResponse response,
+      List<DatagramToken> newTokens,
+      int retryAfterSeconds) {}
 
   private static final class Slot {
     final int[] packetIndexes;
@@ -79,12 +82,14 @@ public final class DatagramExchange {
     /** Set while the gateway has answered the last transmission with packets in progress. */
     boolean isInProgress;
 
+    /** Set if {@code gatewayIndex} has refused for itself, or another says it is down or busy. */
+    boolean isRedirected;
+
     /** Whether the last transmission got an answer, if only that it should be repeated. */
     boolean isAcknowledged;
 
-    Slot(Route route, SyncRequest request, byte[] datagram) {
-      packetIndexes = route.packetIndexes();
-      gatewayIndex = route.gatewayIndex();
+    Slot(int[] packetIndexes, SyncRequest request, byte[] datagram) {
+      this.packetIndexes = packetIndexes;
       this.request = request;
       this.datagram = datagram;
     }
@@ -95,15 +100,13 @@ public final class DatagramExchange {
 
   private final Cipher cipher;
   private final DatagramToken token;
+  private final GatewaySelector selector;
   private final int gatewayCount;
 
   /** In order of first transmission, so the first {@link #window} may be in flight. */
   private final List<Slot> unanswered = new ArrayList<>();
 
   private final BitSet unreachableGateways = new BitSet();
-
-  /** The gateways that have failed a datagram, and get no further first transmissions. */
-  private final BitSet avoidedGateways = new BitSet();
 
   private final BitSet contactedGateways = new BitSet();
   private final BitSet responsiveGateways = new BitSet();
@@ -118,8 +121,7 @@ public final class DatagramExchange {
   private @Nullable Long deadlineNanos;
 
   /**
-   * Encrypts a part of {@code whole} for each route. The first has its section and its request for
-   * tokens.
+   * Divides {@code whole} among datagrams. The first has its section and its request for tokens.
    *
    * @param allowanceCount how many allowances the phone expects in the status
    */
@@ -128,22 +130,24 @@ public final class DatagramExchange {
       Random random,
       DatagramToken token,
       SyncRequest whole,
-      List<Route> routes,
       int allowanceCount,
-      int gatewayCount,
+      GatewaySelector selector,
       int firstGatewayIndex) {
     if (!fitsDatagrams(whole.packets(), whole.section())) {
       throw new IllegalArgumentException("the request does not fit in datagrams");
     }
     this.cipher = cipher;
     this.token = token;
-    this.gatewayCount = gatewayCount;
+    this.selector = selector;
+    gatewayCount = selector.getGatewayCount();
     gatewayIndex = firstGatewayIndex;
-    for (Route route : routes) {
-      boolean isFirst = unanswered.isEmpty();
+    int packetCount = whole.packets().size();
+    for (int start = 0; start == 0 || start < packetCount; start += PACKETS_PER_DATAGRAM) {
+      boolean isFirst = start == 0;
+      int end = Math.min(packetCount, start + PACKETS_PER_DATAGRAM);
       SyncRequest part =
           new SyncRequest(
-              Arrays.stream(route.packetIndexes()).mapToObj(whole.packets()::get).collect(toList()),
+              whole.packets().subList(start, end),
               isFirst ? whole.tokenCount() : 0,
               null,
               isFirst ? whole.section() : null,
@@ -154,7 +158,11 @@ public final class DatagramExchange {
               SyncResponse.computeMaxLength(part, allowanceCount)
                   + DatagramToken.RESPONSE_OVERHEAD);
       byte[] encoded = part.encodePadded(datagramLength - DatagramToken.REQUEST_OVERHEAD);
-      unanswered.add(new Slot(route, part, token.encryptRequest(cipher, random, encoded)));
+      unanswered.add(
+          new Slot(
+              IntStream.range(start, end).toArray(),
+              part,
+              token.encryptRequest(cipher, random, encoded)));
     }
   }
 
@@ -184,6 +192,7 @@ public final class DatagramExchange {
           && getDelayNanos(slot, nowNanos) <= 0) {
         slot.gatewayIndex = selectDestination(slot, nowNanos);
         slot.isInProgress = false;
+        slot.isRedirected = false;
         slot.isAcknowledged = false;
         slot.attemptCount++;
         slot.sentAtNanos = nowNanos;
@@ -226,10 +235,16 @@ public final class DatagramExchange {
   }
 
   /** Records that a gateway's port is closed. Its datagrams go to the next gateway at once. */
-  public void markUnreachable(int index) {
+  public void markUnreachable(int index, long nowNanos) {
+    selector.recordSilence(index, nowNanos);
     unreachableGateways.set(index);
     isStopped |= unreachableGateways.cardinality() == gatewayCount;
-    avoidGateway(index);
+    avoidGateway(index, nowNanos);
+    restartDatagrams(index);
+  }
+
+  /** Makes a gateway's datagrams due as if they had not been sent. */
+  void restartDatagrams(int index) {
     for (Slot slot : unanswered) {
       slot.attemptCount = slot.gatewayIndex == index ? 0 : slot.attemptCount;
     }
@@ -261,7 +276,12 @@ public final class DatagramExchange {
       slot.sentAtNanos = probe.sentAtNanos();
     }
     responsiveGateways.set(sourceIndex);
-    if (slot.isUnambiguous && slot.gatewayIndex == sourceIndex) {
+    selector.recordAnswer(sourceIndex);
+    int retryAfterSeconds = selector.recordResponse(sourceIndex, response, nowNanos);
+    // The delay of a busy gateway, or of a refusal, says nothing about the others.
+    if (slot.isUnambiguous
+        && slot.gatewayIndex == sourceIndex
+        && !selector.shouldLeave(sourceIndex, nowNanos)) {
       roundTripNanos =
           Math.max(roundTripNanos, Math.min(MAX_ROUND_TRIP_NANOS, nowNanos - slot.sentAtNanos));
     }
@@ -274,20 +294,39 @@ public final class DatagramExchange {
     slot.isAcknowledged = true;
     slot.isInProgress =
         response.retryAfterSeconds() == 0 && response.results().contains(Undecided.RETRY);
+    slot.isRedirected = response.retryAfterSeconds() > 0 && retryAfterSeconds == 0;
     // A section that found no shard is repeated after its timeout, as if the answer were lost.
     boolean isUnavailable =
         response.refusal() != null && response.refusal().reason() == SyncRefusal.Reason.UNAVAILABLE;
-    if (!(slot.isInProgress || isUnavailable) || slot.attemptCount == MAX_ATTEMPT_COUNT) {
+    if (!(slot.isInProgress || slot.isRedirected || isUnavailable)
+        || slot.attemptCount == MAX_ATTEMPT_COUNT) {
       unanswered.remove(slot);
     }
     answeredAtNanos = nowNanos;
-    gatewayIndex = unreachableGateways.get(sourceIndex) ? gatewayIndex : sourceIndex;
+    if (!unreachableGateways.get(sourceIndex) && !selector.shouldLeave(sourceIndex, nowNanos)) {
+      gatewayIndex = sourceIndex;
+    }
     if (isUnavailable) {
       // The gateway itself may be cut off from the shard.
-      avoidGateway(sourceIndex);
+      avoidGateway(sourceIndex, nowNanos);
     }
-    isStopped |= response.retryAfterSeconds() > 0;
-    return new Answer(slot.packetIndexes, response, newTokens);
+    followAdvice(nowNanos);
+    isStopped |= retryAfterSeconds > 0;
+    return new Answer(slot.packetIndexes, response, newTokens, retryAfterSeconds);
+  }
+
+  /** Moves the datagrams of gateways that are down or busy, without waiting for their timeouts. */
+  private void followAdvice(long nowNanos) {
+    if (selector.shouldLeave(gatewayIndex, nowNanos)) {
+      avoidGateway(gatewayIndex, nowNanos);
+    }
+    selector.setPreferredIndex(gatewayIndex);
+    if (!selector.shouldLeave(gatewayIndex, nowNanos)) {
+      for (Slot slot : unanswered) {
+        slot.isRedirected |=
+            slot.attemptCount > 0 && selector.isAdvisedAgainst(slot.gatewayIndex, nowNanos);
+      }
+    }
   }
 
   /** Returns {@link Long#MAX_VALUE} if no probe is to be sent. */
@@ -307,23 +346,17 @@ public final class DatagramExchange {
 
   private Transmission sendProbe(long nowNanos) {
     Slot first = unanswered.get(0);
-    int index = findNextGateway(first.gatewayIndex);
+    int index =
+        selector.selectNext(first.gatewayIndex, unreachableGateways, contactedGateways, nowNanos);
     probe = new Probe(first, index, nowNanos);
     first.triedGateways.set(index);
     contactedGateways.set(index);
     return new Transmission(index, first.datagram);
   }
 
-  private int findNextGateway(int index) {
-    int nextIndex = unreachableGateways.nextClearBit(index + 1);
-    return nextIndex < gatewayCount
-        ? nextIndex
-        : unreachableGateways.nextClearBit(0) % gatewayCount;
-  }
-
   private int selectDestination(Slot slot, long nowNanos) {
-    if (slot.attemptCount == 0) {
-      return avoidedGateways.get(slot.gatewayIndex) ? gatewayIndex : slot.gatewayIndex;
+    if (slot.attemptCount == 0 || slot.isRedirected) {
+      return gatewayIndex;
     }
     if (!slot.isInProgress) {
       handleTimeout(slot, nowNanos);
@@ -331,7 +364,7 @@ public final class DatagramExchange {
       return slot.gatewayIndex;
     } else {
       // The gateway itself may be cut off from the shard.
-      avoidGateway(slot.gatewayIndex);
+      avoidGateway(slot.gatewayIndex, nowNanos);
     }
     return gatewayIndex;
   }
@@ -339,8 +372,11 @@ public final class DatagramExchange {
   /** The datagrams that were in flight together reduce the window once. */
   private void handleTimeout(Slot slot, long nowNanos) {
     // One gateway's silence, while another answers, is no sign of congestion.
-    boolean isLoss =
-        !slot.isAcknowledged && !(hasAnswer() && !responsiveGateways.get(slot.gatewayIndex));
+    boolean isGatewaySilent = hasAnswer() && !responsiveGateways.get(slot.gatewayIndex);
+    if (isGatewaySilent) {
+      selector.recordSilence(slot.gatewayIndex, nowNanos);
+    }
+    boolean isLoss = !slot.isAcknowledged && !isGatewaySilent;
     slot.lossCount += isLoss ? 1 : 0;
     if (isLoss && slot.sentAtNanos >= windowReducedAtNanos) {
       windowReducedAtNanos = nowNanos;
@@ -348,31 +384,33 @@ public final class DatagramExchange {
     }
     // A gateway that has answered since is working, and the next one may not be.
     if (slot.gatewayIndex != gatewayIndex || answeredAtNanos <= slot.sentAtNanos) {
-      avoidGateway(slot.gatewayIndex);
+      avoidGateway(slot.gatewayIndex, nowNanos);
     }
   }
 
-  private void avoidGateway(int index) {
-    avoidedGateways.set(index);
+  private void avoidGateway(int index, long nowNanos) {
     if (gatewayIndex == index) {
-      gatewayIndex = selectSuccessor(index);
+      gatewayIndex = selectSuccessor(index, nowNanos);
     }
   }
 
   /** Prefers another gateway that has answered, then an untried one, to one that is silent. */
-  private int selectSuccessor(int index) {
-    int[] candidates =
-        IntStream.rangeClosed(1, gatewayCount)
-            .map(offset -> (index + offset) % gatewayCount)
-            .filter(candidate -> !unreachableGateways.get(candidate))
-            .toArray();
-    return Stream.<IntPredicate>of(
+  private int selectSuccessor(int index, long nowNanos) {
+    for (IntPredicate isSuitable :
+        Arrays.<IntPredicate>asList(
             candidate -> candidate != index && responsiveGateways.get(candidate),
             candidate -> !contactedGateways.get(candidate),
-            responsiveGateways::get)
-        .flatMapToInt(isSuitable -> Arrays.stream(candidates).filter(isSuitable))
-        .findFirst()
-        .orElse(findNextGateway(index));
+            responsiveGateways::get)) {
+      BitSet excluded = (BitSet) unreachableGateways.clone();
+      IntStream.range(0, gatewayCount)
+          .filter(
+              candidate -> !isSuitable.test(candidate) || selector.shouldLeave(candidate, nowNanos))
+          .forEach(excluded::set);
+      if (excluded.cardinality() < gatewayCount) {
+        return selector.selectNext(index, excluded, new BitSet(), nowNanos);
+      }
+    }
+    return selector.selectNext(index, unreachableGateways, new BitSet(), nowNanos);
   }
 
   private List<Slot> listInWindow() {
@@ -380,7 +418,7 @@ public final class DatagramExchange {
   }
 
   private long getDelayNanos(Slot slot, long nowNanos) {
-    if (slot.attemptCount == 0 || slot.isInProgress) {
+    if (slot.attemptCount == 0 || slot.isInProgress || slot.isRedirected) {
       return 0;
     }
     long timeoutNanos =

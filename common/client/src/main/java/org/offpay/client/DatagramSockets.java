@@ -6,73 +6,48 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channel;
 import java.nio.channels.DatagramChannel;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
-import java.nio.channels.UnresolvedAddressException;
+import java.nio.channels.UnsupportedAddressTypeException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import org.offpay.client.DatagramRouter.Route;
+import org.jspecify.annotations.Nullable;
 import org.offpay.protocol.sync.DatagramToken;
 
 /**
- * The UDP sockets of one {@link DatagramExchange}. Each is connected to one gateway, so that the
- * system reports a closed port.
+ * The UDP sockets of one {@link DatagramExchange}. Each is connected to one address of a gateway,
+ * so that the system reports a closed port. The name's next address follows after that, or if a
+ * datagram is repeated to an address that has been silent.
  */
 final class DatagramSockets implements Closeable {
   private static final int HTTPS_PORT = 443;
 
-  /** How long other names may take after the first. A lost DNS query would cost seconds. */
-  private static final long LOOKUP_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
-
+  private final GatewaySelector gatewaySelector;
   private final List<URI> gateways;
   private final Selector selector = Selector.open();
-  private final Map<Integer, DatagramChannel> channels = new HashMap<>();
-  private final Map<Integer, Future<?>> lookups = new HashMap<>();
+  private final Map<Integer, Link> links = new HashMap<>();
   private final byte[] buffer = new byte[DatagramToken.MAX_DATAGRAM_LENGTH];
 
-  DatagramSockets(List<URI> gateways) throws IOException {
-    this.gateways = gateways;
-  }
-
-  /** Resolves the names of the routes' gateways concurrently, into the system's cache. */
-  void startLookups(List<Route> routes) {
-    routes.forEach(route -> lookups.computeIfAbsent(route.gatewayIndex(), this::startLookup));
-  }
-
-  /** Redirects each route whose lookup has failed or is late to {@code resolvedIndex}. */
-  List<Route> resolveRoutes(List<Route> routes, int resolvedIndex) throws IOException {
-    long deadlineNanos = System.nanoTime() + LOOKUP_MARGIN_NANOS;
-    List<Route> resolved = new ArrayList<>();
-    for (Route route : routes) {
-      try {
-        lookups
-            .computeIfAbsent(route.gatewayIndex(), this::startLookup)
-            .get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
-        resolved.add(route);
-      } catch (ExecutionException | TimeoutException e) {
-        resolved.add(new Route(resolvedIndex, route.packetIndexes()));
-      } catch (InterruptedException e) {
-        throw ClientThreads.reportInterruption();
-      }
-    }
-    return resolved;
+  DatagramSockets(GatewaySelector gatewaySelector) throws IOException {
+    this.gatewaySelector = gatewaySelector;
+    gateways = gatewaySelector.getDirectory().getUrls();
   }
 
   /** Returns whether the gateway's name resolves and the phone has a route to it. */
   boolean tryConnect(int gatewayIndex) {
     try {
-      getChannel(gatewayIndex);
+      getLink(gatewayIndex).connect();
       return true;
-    } catch (IOException | UnresolvedAddressException e) {
+    } catch (IOException e) {
       return false;
     }
   }
@@ -82,9 +57,9 @@ final class DatagramSockets implements Closeable {
         next != null;
         next = exchange.pollTransmission(nowNanos)) {
       try {
-        getChannel(next.gatewayIndex()).write(ByteBuffer.wrap(next.datagram()));
-      } catch (IOException | UnresolvedAddressException e) {
-        exchange.markUnreachable(next.gatewayIndex());
+        getLink(next.gatewayIndex()).sendDatagram(next.datagram());
+      } catch (IOException e) {
+        handleFailure(exchange, next.gatewayIndex());
       }
     }
   }
@@ -98,16 +73,18 @@ final class DatagramSockets implements Closeable {
     }
     List<DatagramExchange.Answer> answers = new ArrayList<>();
     for (SelectionKey key : selector.selectedKeys()) {
-      int gatewayIndex = (Integer) key.attachment();
+      Link link = (Link) key.attachment();
+      int gatewayIndex = link.gatewayIndex;
       try {
         int length = ((DatagramChannel) key.channel()).read(ByteBuffer.wrap(buffer));
         DatagramExchange.Answer answer =
             exchange.acceptDatagram(Arrays.copyOf(buffer, length), gatewayIndex, System.nanoTime());
         if (answer != null) {
+          link.recordAnswer(key.channel());
           answers.add(answer);
         }
       } catch (IOException e) {
-        exchange.markUnreachable(gatewayIndex);
+        handleFailure(exchange, gatewayIndex);
       }
     }
     selector.selectedKeys().clear();
@@ -123,34 +100,109 @@ final class DatagramSockets implements Closeable {
 
   @Override
   public synchronized void close() throws IOException {
+    for (Link link : links.values()) {
+      for (DatagramChannel channel : link.channels) {
+        if (channel != null) {
+          channel.close();
+        }
+      }
+    }
     selector.close();
-    for (DatagramChannel channel : channels.values()) {
-      channel.close();
+  }
+
+  private void handleFailure(DatagramExchange exchange, int gatewayIndex) {
+    Link link = links.get(gatewayIndex);
+    if (link != null && link.skipAddress()) {
+      exchange.restartDatagrams(gatewayIndex);
+    } else {
+      exchange.markUnreachable(gatewayIndex, System.nanoTime());
     }
   }
 
-  private Future<?> startLookup(int gatewayIndex) {
-    FutureTask<?> lookup =
-        new FutureTask<>(() -> InetAddress.getByName(gateways.get(gatewayIndex).getHost()));
-    ClientThreads.EXECUTOR.execute(lookup);
-    return lookup;
+  private Link getLink(int gatewayIndex) throws IOException {
+    Link link = links.get(gatewayIndex);
+    if (link == null) {
+      link = new Link(gatewayIndex);
+      links.put(gatewayIndex, link);
+    }
+    return link;
   }
 
-  private DatagramChannel getChannel(int gatewayIndex) throws IOException {
-    DatagramChannel channel = channels.get(gatewayIndex);
-    if (channel == null) {
-      channel = DatagramChannel.open();
-      channels.put(gatewayIndex, channel);
+  /** The sockets to the addresses of one gateway. */
+  private final class Link {
+    final int gatewayIndex;
+    final InetAddress[] addresses;
+    final @Nullable DatagramChannel[] channels;
+
+    /** Those that the current address has got. A repetition is the same array. */
+    final Set<byte[]> sentDatagrams = Collections.newSetFromMap(new IdentityHashMap<>());
+
+    int addressIndex;
+    int failureCount;
+    boolean hasAnswer;
+
+    Link(int gatewayIndex) throws IOException {
+      this.gatewayIndex = gatewayIndex;
+      addresses = InetAddress.getAllByName(gateways.get(gatewayIndex).getHost());
+      channels = new DatagramChannel[addresses.length];
+      addressIndex = gatewaySelector.getAddressIndex(gatewayIndex) % addresses.length;
     }
-    if (!channel.isConnected()) {
-      URI gateway = gateways.get(gatewayIndex);
-      channel
-          .connect(
-              new InetSocketAddress(
-                  gateway.getHost(), gateway.getPort() < 0 ? HTTPS_PORT : gateway.getPort()))
-          .configureBlocking(false)
-          .register(selector, SelectionKey.OP_READ, gatewayIndex);
+
+    void sendDatagram(byte[] datagram) throws IOException {
+      if (!hasAnswer && sentDatagrams.contains(datagram)) {
+        selectAddress(addressIndex + 1);
+      }
+      sentDatagrams.add(datagram);
+      connect().write(ByteBuffer.wrap(datagram));
     }
-    return channel;
+
+    /** Skips the addresses to which the phone has no route, such as IPv6 ones. */
+    DatagramChannel connect() throws IOException {
+      while (true) {
+        try {
+          return connectAddress();
+        } catch (IOException e) {
+          if (!skipAddress()) {
+            throw e;
+          }
+        }
+      }
+    }
+
+    /** Returns false once there have been as many failures as addresses. */
+    boolean skipAddress() {
+      selectAddress(addressIndex + 1);
+      return ++failureCount < addresses.length;
+    }
+
+    void recordAnswer(Channel source) {
+      hasAnswer = true;
+      selectAddress(Arrays.asList(channels).indexOf(source));
+    }
+
+    private void selectAddress(int index) {
+      addressIndex = index % addresses.length;
+      gatewaySelector.setAddressIndex(gatewayIndex, addressIndex);
+      sentDatagrams.clear();
+    }
+
+    private DatagramChannel connectAddress() throws IOException {
+      DatagramChannel channel = channels[addressIndex];
+      if (channel == null) {
+        channel = DatagramChannel.open();
+        channels[addressIndex] = channel;
+      }
+      if (!channel.isConnected()) {
+        int port = gateways.get(gatewayIndex).getPort();
+        try {
+          channel.connect(
+              new InetSocketAddress(addresses[addressIndex], port < 0 ? HTTPS_PORT : port));
+        } catch (UnsupportedAddressTypeException e) {
+          throw new IOException("this host cannot send to " + addresses[addressIndex], e);
+        }
+        channel.configureBlocking(false).register(selector, SelectionKey.OP_READ, this);
+      }
+      return channel;
+    }
   }
 }

@@ -1,9 +1,8 @@
 package org.offpay.client;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.CompletionService;
@@ -12,48 +11,58 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiFunction;
+import java.util.function.IntFunction;
+import okhttp3.OkHttpClient;
+import org.jspecify.annotations.Nullable;
 import org.offpay.api.ApiException;
+import org.offpay.api.wallet.GatewayList;
 
 /**
- * Sends a call to one gateway and, while that is silent, to further ones beside it. The first
- * result or final refusal ends it. A silent gateway thus costs at most about a second, and a slow
- * link keeps its whole timeout.
+ * Runs one round of a {@link GatewayFailover} on threads. The first result or final refusal ends
+ * it, and a slow link keeps its whole timeout.
  */
 final class HedgedCall<R> {
-  private static final long DEADLINE_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  /** The longest sleep, because an attempt's progress can bring a timeout forward. */
+  private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  private final BiFunction<Integer, List<HttpAttempt<R>>, HttpAttempt<R>> createAttempt;
-  private final int maxAttemptCount;
+  private final IntFunction<OkHttpClient> httpByGateway;
+  private final GatewaySelector selector;
+  private final GatewayFailover failover;
+  private final ApiCall<R> call;
   private final CompletionService<R> completions =
       new ExecutorCompletionService<>(ClientThreads.EXECUTOR);
-  private final List<HttpAttempt<R>> attempts = new CopyOnWriteArrayList<>();
-  private final List<Future<R>> results = new ArrayList<>();
-  private final IdentityHashMap<Future<R>, Integer> indexesByResult = new IdentityHashMap<>();
+  private final List<HttpAttempt<?>> attempts = new CopyOnWriteArrayList<>();
+  private final List<HttpAttempt<?>> running = new ArrayList<>();
+  private final List<HttpAttempt<?>> probes = new ArrayList<>();
+  private final IdentityHashMap<Future<R>, HttpAttempt<R>> attemptsByResult =
+      new IdentityHashMap<>();
   private int finishedIndex;
 
-  /** {@code createAttempt} gets the number of earlier attempts, and a view of all attempts. */
   HedgedCall(
-      BiFunction<Integer, List<HttpAttempt<R>>, HttpAttempt<R>> createAttempt,
-      int maxAttemptCount) {
-    this.createAttempt = createAttempt;
-    this.maxAttemptCount = maxAttemptCount;
+      IntFunction<OkHttpClient> httpByGateway,
+      GatewaySelector selector,
+      GatewayFailover failover,
+      ApiCall<R> call) {
+    this.httpByGateway = httpByGateway;
+    this.selector = selector;
+    this.failover = failover;
+    this.call = call;
   }
 
   /** Throws an {@link IOException} only once every attempt that it started has failed. */
   R execute() throws IOException {
     try {
       startAttempt();
-      for (int failedCount = 1; ; failedCount++) {
+      while (true) {
         Future<R> result = awaitCompletion();
-        finishedIndex = requireNonNull(indexesByResult.get(result));
         try {
           return ClientThreads.awaitResult(result);
         } catch (IOException e) {
-          if (failedCount == attempts.size()) {
+          failover.recordSilence(finishedIndex, System.nanoTime());
+          if (running.isEmpty()) {
             throw e;
           }
-          if (attempts.size() < maxAttemptCount) {
+          if (failover.hasUntriedGateway()) {
             startAttempt();
           }
         } catch (ApiException e) {
@@ -66,77 +75,98 @@ final class HedgedCall<R> {
     } catch (InterruptedException e) {
       throw ClientThreads.reportInterruption();
     } finally {
-      for (int index = 0; index < attempts.size(); index++) {
-        if (!results.get(index).isDone()) {
-          attempts.get(index).cancel();
+      long nowNanos = System.nanoTime();
+      for (HttpAttempt<?> attempt : running) {
+        if (failover.getTimeoutNanos(attempt, 1, nowNanos) <= 0) {
+          failover.recordSilence(attempt.getGatewayIndex(), nowNanos);
         }
+        attempt.cancel();
       }
+      probes.forEach(HttpAttempt::cancel);
     }
   }
 
-  int getAttemptCount() {
-    return attempts.size();
-  }
-
-  /** Returns the number of the attempt whose answer or failure ended the call. */
+  /** Returns the gateway whose answer or failure ended the call. */
   int getFinishedIndex() {
     return finishedIndex;
   }
 
   /** One gateway's lack of capacity must not discard the work that another has admitted. */
   private R awaitAdmittedAttempt(ApiException refusal) throws InterruptedException {
+    int refusingIndex = finishedIndex;
     while (true) {
       long nowNanos = System.nanoTime();
-      boolean isExpected = false;
-      for (int index = 0; index < attempts.size(); index++) {
-        isExpected |= !results.get(index).isDone() && attempts.get(index).expectsResponse(nowNanos);
-      }
-      Future<R> result =
-          completions.poll(isExpected ? DEADLINE_CHECK_NANOS : 0, TimeUnit.NANOSECONDS);
-      if (result == null && !isExpected) {
-        throw refusal;
-      }
+      boolean isExpected =
+          running.stream().anyMatch(attempt -> failover.isWorthAwaiting(attempt, nowNanos));
+      Future<R> result = pollAttempt(isExpected ? CHECK_INTERVAL_NANOS : 0);
       if (result != null) {
         try {
-          R value = result.get();
-          finishedIndex = requireNonNull(indexesByResult.get(result));
-          return value;
+          return result.get();
         } catch (ExecutionException alsoFailed) {
           // The refusal stands, with its Retry-After.
+          finishedIndex = refusingIndex;
         }
+      } else if (!isExpected) {
+        throw refusal;
       }
     }
   }
 
   private Future<R> awaitCompletion() throws InterruptedException {
-    while (true) {
-      long nowNanos = System.nanoTime();
-      int openCount = (int) results.stream().filter(result -> !result.isDone()).count();
-      long hedgeDelayNanos = attempts.size() == maxAttemptCount ? DEADLINE_CHECK_NANOS : 0;
-      for (int index = 0; index < attempts.size(); index++) {
-        HttpAttempt<R> attempt = attempts.get(index);
-        if (!results.get(index).isDone()) {
-          attempt.enforceDeadline(nowNanos);
-          hedgeDelayNanos =
-              Math.max(hedgeDelayNanos, attempt.getHedgeDelayNanos(openCount, nowNanos));
-        }
-      }
-      Future<R> result =
-          completions.poll(Math.min(hedgeDelayNanos, DEADLINE_CHECK_NANOS), TimeUnit.NANOSECONDS);
+    for (long waitNanos = 0; ; ) {
+      Future<R> result = pollAttempt(waitNanos);
       if (result != null) {
         return result;
       }
-      if (hedgeDelayNanos == 0 && !results.stream().allMatch(Future::isDone)) {
+      long nowNanos = System.nanoTime();
+      running.forEach(attempt -> attempt.enforceDeadline(nowNanos));
+      long hedgeDelayNanos = failover.getHedgeDelayNanos(running, nowNanos);
+      long probeDelayNanos = failover.getProbeDelayNanos(running, nowNanos);
+      if (hedgeDelayNanos == 0) {
         startAttempt();
+      } else if (probeDelayNanos == 0) {
+        startProbe();
       }
+      waitNanos = Math.min(CHECK_INTERVAL_NANOS, Math.min(hedgeDelayNanos, probeDelayNanos));
     }
   }
 
+  /** Returns the result of an attempt, or null after the timeout or the end of a probe. */
+  private @Nullable Future<R> pollAttempt(long timeoutNanos) throws InterruptedException {
+    Future<R> result = completions.poll(timeoutNanos, TimeUnit.NANOSECONDS);
+    HttpAttempt<R> attempt = attemptsByResult.get(result);
+    if (attempt == null) {
+      return null;
+    }
+    running.remove(attempt);
+    finishedIndex = attempt.getGatewayIndex();
+    return result;
+  }
+
   private void startAttempt() {
-    HttpAttempt<R> attempt = createAttempt.apply(attempts.size(), attempts);
+    HttpAttempt<R> attempt =
+        createAttempt(failover.selectGateway(System.nanoTime()), call, attempts);
     attempts.add(attempt);
-    Future<R> result = completions.submit(attempt::send);
-    indexesByResult.put(result, results.size());
-    results.add(result);
+    running.add(attempt);
+    attemptsByResult.put(completions.submit(attempt::send), attempt);
+  }
+
+  @SuppressWarnings({"FutureReturnValueIgnored", "NullAway"}) // A failed probe changes nothing.
+  private void startProbe() {
+    int index = failover.startProbe(System.nanoTime());
+    HttpAttempt<GatewayList> probe =
+        createAttempt(index, PublicCalls.listGateways(), Collections.emptyList());
+    probes.add(probe);
+    completions.submit(
+        () -> {
+          failover.recordProbe(index, probe.send(), System.nanoTime());
+          return null;
+        });
+  }
+
+  private <T> HttpAttempt<T> createAttempt(
+      int index, ApiCall<T> sentCall, List<HttpAttempt<?>> siblings) {
+    return new HttpAttempt<>(
+        httpByGateway.apply(index), selector, failover, index, sentCall, siblings);
   }
 }

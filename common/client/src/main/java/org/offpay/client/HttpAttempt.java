@@ -22,18 +22,17 @@ import okhttp3.Request;
 import okhttp3.RequestBody;
 import okhttp3.Response;
 import okio.Buffer;
+import org.jspecify.annotations.Nullable;
 import org.offpay.api.ApiException;
+import org.offpay.protocol.upload.RefusalScope;
 
 /** One call to one gateway. One thread runs it, while another watches its progress. */
-final class HttpAttempt<R> extends EventListener {
+final class HttpAttempt<R> extends EventListener implements GatewayFailover.Attempt {
   private static final Pattern DELAY_SECONDS = Pattern.compile("[0-9]{1,6}");
   private static final long READ_LENGTH = 8192;
 
   /** An attempt gets this much time for each byte, so a response may not trickle below 1 kB/s. */
   private static final long NANOS_PER_BYTE = TimeUnit.MILLISECONDS.toNanos(1);
-
-  /** A working gateway answers an upload within this time. */
-  private static final long MAX_RESPONSE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private static final long TURN_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -45,7 +44,10 @@ final class HttpAttempt<R> extends EventListener {
   }
 
   private final URI gateway;
-  private final List<HttpAttempt<R>> siblings;
+  private final GatewaySelector selector;
+  private final GatewayFailover failover;
+  private final int gatewayIndex;
+  private final List<HttpAttempt<?>> siblings;
   private final ApiCall<R> call;
   private final Call httpCall;
   private final long startNanos = System.nanoTime();
@@ -53,18 +55,26 @@ final class HttpAttempt<R> extends EventListener {
 
   private volatile long progressNanos = startNanos;
   private volatile long receivedLength;
-  private volatile long connectNanos;
   private volatile Step step = Step.CONNECT;
-  private volatile boolean isFinished;
+  private volatile boolean hasFailed;
   private volatile boolean hasTimedOut;
 
   /**
    * @param http must take its event listener from the request's tag
    * @param siblings a thread-safe view of all attempts of the call
    */
-  HttpAttempt(OkHttpClient http, URI gateway, ApiCall<R> call, List<HttpAttempt<R>> siblings) {
+  HttpAttempt(
+      OkHttpClient http,
+      GatewaySelector selector,
+      GatewayFailover failover,
+      int gatewayIndex,
+      ApiCall<R> call,
+      List<HttpAttempt<?>> siblings) {
+    this.selector = selector;
+    this.failover = failover;
+    this.gatewayIndex = gatewayIndex;
     this.siblings = siblings;
-    this.gateway = gateway;
+    gateway = selector.getDirectory().getUrls().get(gatewayIndex);
     this.call = call;
     timeoutNanos =
         TimeUnit.MILLISECONDS.toNanos(
@@ -72,7 +82,11 @@ final class HttpAttempt<R> extends EventListener {
     httpCall =
         http.newCall(
             new Request.Builder()
-                .url(gateway.resolve(call.target()).toString())
+                // A reverse proxy may serve the gateway under a path.
+                .url(
+                    gateway
+                        .resolve(stripTrailingSlash(gateway.getRawPath()) + call.target())
+                        .toString())
                 .headers(Headers.of(call.headers()))
                 .method(
                     call.method(),
@@ -91,10 +105,12 @@ final class HttpAttempt<R> extends EventListener {
       } while (response.body().source().read(body, READ_LENGTH) != -1);
       return parseResponse(response, body.readByteArray());
     } catch (IOException e) {
+      hasFailed = true;
       throw describeFailure(
           hasTimedOut ? new SocketTimeoutException("the response is too slow") : e);
-    } finally {
-      isFinished = true;
+    } catch (RuntimeException e) {
+      hasFailed = true;
+      throw e;
     }
   }
 
@@ -111,22 +127,19 @@ final class HttpAttempt<R> extends EventListener {
     }
   }
 
-  /** Returns whether the gateway has the request, and its own time to answer has not passed. */
-  boolean expectsResponse(long nowNanos) {
-    return step == Step.REQUEST && nowNanos - progressNanos < MAX_RESPONSE_NANOS;
+  @Override
+  public int getGatewayIndex() {
+    return gatewayIndex;
   }
 
-  /** Returns how much longer the gateway may stay silent before another is tried beside it. */
-  long getHedgeDelayNanos(int attemptCount, long nowNanos) {
-    long delayMillis =
-        step == Step.REQUEST
-            ? RetrySchedule.computeHedgeDelayMillis(call, attemptCount)
-            : RetrySchedule.computeHedgeDelayMillis(attemptCount);
-    // A handshake takes up to two of the round trips that connecting has shown.
-    long roundTripsNanos = step == Step.HANDSHAKE ? 2 * connectNanos : 0;
-    return TimeUnit.MILLISECONDS.toNanos(delayMillis)
-        + roundTripsNanos
-        - (nowNanos - progressNanos);
+  @Override
+  public @Nullable ApiCall<?> getSentCall() {
+    return step == Step.REQUEST ? call : null;
+  }
+
+  @Override
+  public long getProgressNanos() {
+    return progressNanos;
   }
 
   @Override
@@ -136,7 +149,7 @@ final class HttpAttempt<R> extends EventListener {
 
   @Override
   public void secureConnectStart(Call unused) {
-    connectNanos = System.nanoTime() - progressNanos;
+    selector.recordRoundTrip(System.nanoTime() - progressNanos);
     startStep(Step.HANDSHAKE);
   }
 
@@ -163,9 +176,13 @@ final class HttpAttempt<R> extends EventListener {
         .anyMatch(
             other ->
                 other != this
-                    && !other.isFinished
+                    && !other.hasFailed
                     && other.step.compareTo(minStep) >= 0
-                    && other.getHedgeDelayNanos(1, System.nanoTime()) > 0);
+                    && failover.getTimeoutNanos(other, 1, System.nanoTime()) > 0);
+  }
+
+  private static String stripTrailingSlash(String path) {
+    return path.endsWith("/") ? path.substring(0, path.length() - 1) : path;
   }
 
   /** OkHttp throws unchecked exceptions on some malformed headers, such as a huge Retry-After. */
@@ -183,7 +200,10 @@ final class HttpAttempt<R> extends EventListener {
     } catch (ApiException e) {
       String seconds = response.header("Retry-After");
       throw seconds != null && DELAY_SECONDS.matcher(seconds).matches()
-          ? new ApiException(e.getProblem(), Duration.ofSeconds(Long.parseLong(seconds)))
+          ? new ApiException(
+              e.getProblem(),
+              Duration.ofSeconds(Long.parseLong(seconds)),
+              RefusalScope.findByHeader(response.header(RefusalScope.HEADER)))
           : e;
     }
   }

@@ -9,6 +9,7 @@ import org.offpay.api.claim.ClaimRequest;
 import org.offpay.api.wallet.BankInfo;
 import org.offpay.api.wallet.DenyListUpdate;
 import org.offpay.api.wallet.EnrolmentRequest;
+import org.offpay.api.wallet.GatewayList;
 import org.offpay.api.wallet.PayeeIdentity;
 import org.offpay.protocol.Protocol;
 import org.offpay.protocol.WalletKey;
@@ -27,6 +28,10 @@ public final class PublicCalls {
 
   public static ApiCall<BankInfo> getKeys() {
     return CallBuilder.of(PublicEndpoints.GET_KEYS).build();
+  }
+
+  public static ApiCall<GatewayList> listGateways() {
+    return CallBuilder.of(PublicEndpoints.LIST_GATEWAYS).build();
   }
 
   /** Gets the deny list, unless its checksum is {@code knownChecksum}. The caller verifies it. */

@@ -14,20 +14,6 @@ public final class RetrySchedule {
   private static final long FIRST_BACKOFF_MILLIS = 100;
   private static final long MAX_BACKOFF_MILLIS = 2_000;
 
-  /**
-   * How long the first gateway may be silent before a probe goes to the next, as in RFC 8305. A
-   * request has one probe, a connection or a datagram, so probes cannot multiply an overload.
-   */
-  public static final long PROBE_DELAY_MILLIS = 300;
-
-  private static final long FIRST_HEDGE_DELAY_MILLIS = 1_000;
-  private static final int MAX_HEDGE_DOUBLINGS = 4;
-
-  /** A longer body is assumed to cross a link of 4 kB/s, which a second copy would congest. */
-  private static final int SMALL_BODY_LENGTH = 8192;
-
-  private static final int SLOW_BYTES_PER_MILLI = 4;
-
   private final int gatewayCount;
   private final Random random;
   private int attemptCount;
@@ -37,31 +23,6 @@ public final class RetrySchedule {
   public RetrySchedule(int gatewayCount, Random random) {
     this.gatewayCount = gatewayCount;
     this.random = random;
-  }
-
-  /**
-   * Returns how long an attempt that has not completed its TLS handshake may make no progress
-   * before the next starts beside it.
-   *
-   * @param attemptCount the attempts that have started together, at least 1
-   */
-  public static long computeHedgeDelayMillis(int attemptCount) {
-    return attemptCount == 1 ? PROBE_DELAY_MILLIS : computeDoubledDelayMillis(attemptCount - 1);
-  }
-
-  /**
-   * Returns that delay for an attempt that is sending {@code call}. A bank's call may be slow and
-   * expensive, so it is not repeated then.
-   */
-  public static long computeHedgeDelayMillis(ApiCall<?> call, int attemptCount) {
-    long delayMillis = computeDoubledDelayMillis(attemptCount);
-    return call.target().startsWith("/v1/bank/")
-        ? Integer.MAX_VALUE
-        : delayMillis + Math.max(0, call.body().length - SMALL_BODY_LENGTH) / SLOW_BYTES_PER_MILLI;
-  }
-
-  private static long computeDoubledDelayMillis(int attemptCount) {
-    return FIRST_HEDGE_DELAY_MILLIS << Math.min(attemptCount - 1, MAX_HEDGE_DOUBLINGS);
   }
 
   /** Records attempts that ran beside the one whose failure is recorded next. */

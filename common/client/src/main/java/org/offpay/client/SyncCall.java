@@ -15,7 +15,7 @@ import org.offpay.api.ApiException;
 import org.offpay.api.ErrorCode;
 import org.offpay.api.Problem;
 import org.offpay.api.wallet.SyncUpdates;
-import org.offpay.client.DatagramRouter.Route;
+import org.offpay.client.ApiClient.Reply;
 import org.offpay.client.SyncHandler.Need;
 import org.offpay.protocol.crypto.AesGcm;
 import org.offpay.protocol.sync.DatagramToken;
@@ -57,7 +57,7 @@ final class SyncCall {
   private boolean usesVersion2 = true;
 
   /** Set if the HTTPS request beside the datagrams has failed, and counts as the first batch. */
-  private @Nullable FutureTask<SyncResponse> failedFallback;
+  private @Nullable FutureTask<Reply<SyncResponse>> failedFallback;
 
   /** The indexes of the packets in the current exchange of datagrams. */
   private int[] datagramIndexes = new int[0];
@@ -91,14 +91,12 @@ final class SyncCall {
 
   /** Does nothing without a token. A phone that has no network keeps its tokens. */
   DatagramOutcome exchangeDatagrams() throws IOException {
-    int gatewayCount = gateways.getGateways().size();
-    int firstIndex = gateways.getPreferredIndex();
+    GatewaySelector selector = gateways.getSelector();
+    int firstIndex = selector.selectFirst(System.nanoTime());
     datagramIndexes = listUnansweredIndexes();
     List<byte[]> unanswered =
         Arrays.stream(datagramIndexes).mapToObj(packets::get).collect(toList());
-    List<Route> routes = DatagramRouter.routePackets(unanswered, gatewayCount, firstIndex);
-    try (DatagramSockets sockets = new DatagramSockets(gateways.getGateways())) {
-      sockets.startLookups(routes);
+    try (DatagramSockets sockets = new DatagramSockets(selector)) {
       Optional<DatagramToken> token =
           sockets.tryConnect(firstIndex) ? tokens.takeToken() : Optional.empty();
       if (!token.isPresent()) {
@@ -118,23 +116,22 @@ final class SyncCall {
               RANDOM,
               token.get(),
               whole,
-              sockets.resolveRoutes(routes, firstIndex),
               handler.countAllowances(),
-              gatewayCount,
+              selector,
               firstIndex));
     }
   }
 
   /** Sends one request, and returns whether another is needed. */
   boolean sendOverHttps(int maxItemCount) throws IOException {
-    FutureTask<SyncResponse> failed = failedFallback;
+    FutureTask<Reply<SyncResponse>> failed = failedFallback;
     failedFallback = null;
     if (failed != null) {
       ClientThreads.awaitResult(failed);
     }
     awaitCapacity();
     HttpsRequest next = createHttpsRequest(maxItemCount);
-    handleHttpsResponse(next, gateways.execute(PublicCalls.synchronize(next.request())));
+    handleHttpsResponse(next, gateways.send(PublicCalls.synchronize(next.request())));
     return !isComplete();
   }
 
@@ -182,9 +179,9 @@ final class SyncCall {
   /** Runs HTTPS beside the datagrams, and returns whether a datagram was answered first. */
   private boolean raceHttps(DatagramSockets sockets, DatagramExchange exchange) throws IOException {
     HttpsRequest fallback = createHttpsRequest(DatagramExchange.MAX_PACKET_COUNT);
-    FutureTask<SyncResponse> task =
-        new FutureTask<SyncResponse>(
-            () -> gateways.execute(PublicCalls.synchronize(fallback.request()))) {
+    FutureTask<Reply<SyncResponse>> task =
+        new FutureTask<Reply<SyncResponse>>(
+            () -> gateways.send(PublicCalls.synchronize(fallback.request()))) {
           @Override
           protected void done() {
             sockets.wakeUp();
@@ -208,15 +205,15 @@ final class SyncCall {
   }
 
   /** Returns false if the request failed. */
-  private boolean finishFallback(HttpsRequest fallback, FutureTask<SyncResponse> task)
+  private boolean finishFallback(HttpsRequest fallback, FutureTask<Reply<SyncResponse>> task)
       throws IOException {
-    SyncResponse response;
+    Reply<SyncResponse> reply;
     try {
-      response = ClientThreads.awaitResult(task);
+      reply = ClientThreads.awaitResult(task);
     } catch (IOException | ApiException e) {
       return false;
     }
-    handleHttpsResponse(fallback, response);
+    handleHttpsResponse(fallback, reply);
     return true;
   }
 
@@ -236,7 +233,7 @@ final class SyncCall {
           Arrays.stream(answer.packetIndexes()).map(index -> datagramIndexes[index]).toArray(),
           response);
       tokens.addTokens(answer.newTokens());
-      gateways.setPreferredIndex(exchange.getGatewayIndex());
+      extendRetryAfter(answer.retryAfterSeconds());
       handler.handleResponse(response, /* isDatagram= */ true);
     }
     return true;
@@ -265,7 +262,11 @@ final class SyncCall {
     return IntStream.range(0, results.length).filter(index -> results[index] == null).toArray();
   }
 
-  private void handleHttpsResponse(HttpsRequest sent, SyncResponse response) throws IOException {
+  private void handleHttpsResponse(HttpsRequest sent, Reply<SyncResponse> reply)
+      throws IOException {
+    SyncResponse response = reply.result();
+    extendRetryAfter(
+        gateways.getSelector().recordResponse(reply.gatewayIndex(), response, System.nanoTime()));
     storeResults(sent.packetIndexes(), response);
     tokens.addTokens(response.tokens());
     handler.handleResponse(response, /* isDatagram= */ false);
@@ -287,8 +288,11 @@ final class SyncCall {
         results[indexes[offset]] = response.results().get(offset);
       }
     }
-    if (Duration.ofSeconds(response.retryAfterSeconds()).compareTo(retryAfter) > 0) {
-      retryAfter = Duration.ofSeconds(response.retryAfterSeconds());
+  }
+
+  private void extendRetryAfter(int seconds) {
+    if (Duration.ofSeconds(seconds).compareTo(retryAfter) > 0) {
+      retryAfter = Duration.ofSeconds(seconds);
     }
   }
 }

@@ -1,11 +1,15 @@
 package org.offpay.client;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 import org.offpay.api.ApiException;
 import org.offpay.api.ErrorCode;
+import org.offpay.api.wallet.GatewayList;
 import org.offpay.protocol.upload.UploadResult;
 
 /**
@@ -19,9 +23,14 @@ public final class SyncClient {
   /** A gateway that lacks version 2 is probably being upgraded. */
   private static final long VERSION_PAUSE_NANOS = TimeUnit.MINUTES.toNanos(30);
 
+  private static final Duration LIST_TIMEOUT = Duration.ofSeconds(2);
+
   private final ApiClient gateways;
   private final TokenStore tokens;
+  private final GatewayListStore lists;
+  private final AtomicBoolean hasRequestedList = new AtomicBoolean();
   private final BatchSizer batches = new BatchSizer();
+  private volatile @Nullable GatewayList storedList;
   private volatile long datagramsResumeAtNanos = System.nanoTime();
   private volatile long version2ResumesAtNanos = System.nanoTime();
 
@@ -34,6 +43,11 @@ public final class SyncClient {
   public record Result(List<UploadResult> results, Duration retryAfter) {}
 
   public SyncClient(ApiClient gateways, TokenStore tokens) {
+    this(gateways, tokens, GatewayListStore.NONE);
+  }
+
+  public SyncClient(ApiClient gateways, TokenStore tokens, GatewayListStore lists) {
+    this.lists = lists;
     this.gateways = gateways;
     this.tokens = tokens;
   }
@@ -63,6 +77,7 @@ public final class SyncClient {
   }
 
   private Result runCall(SyncCall call) throws IOException {
+    loadList();
     while (System.nanoTime() - datagramsResumeAtNanos >= 0 && call.prefersDatagrams()) {
       SyncCall.DatagramOutcome outcome = call.exchangeDatagrams();
       if (outcome == SyncCall.DatagramOutcome.BLOCKED) {
@@ -76,7 +91,44 @@ public final class SyncClient {
     }
     if (!call.isComplete()) {
       batches.runBatches(call::sendOverHttps);
+      fetchFirstList();
+    }
+    GatewayList list = gateways.getSelector().getDirectory().getList();
+    if (!list.equals(storedList) && !list.gateways().isEmpty()) {
+      lists.storeList(list);
+      storedList = list;
     }
     return call.getResult();
+  }
+
+  private void loadList() {
+    GatewayList list = lacksList() ? lists.findList().orElse(null) : null;
+    if (list != null) {
+      gateways.getSelector().recordList(list, System.nanoTime());
+      storedList = list;
+    }
+  }
+
+  /** Uses the connection that is open. Later, each probe brings the current list. */
+  private void fetchFirstList() throws InterruptedIOException {
+    if (!lacksList() || hasRequestedList.getAndSet(true)) {
+      return;
+    }
+    try {
+      ApiClient client = gateways.withRetryTimeout(Duration.ZERO).withResponseTimeout(LIST_TIMEOUT);
+      gateways
+          .getSelector()
+          .recordList(client.execute(PublicCalls.listGateways()), System.nanoTime());
+    } catch (IOException | ApiException e) {
+      // Gateways before 0.8.0 have no list. The order of the URLs then stands in for it.
+      if (Thread.currentThread().isInterrupted()) {
+        throw ClientThreads.reportInterruption();
+      }
+    }
+  }
+
+  private boolean lacksList() {
+    GatewayDirectory directory = gateways.getSelector().getDirectory();
+    return directory.getUrls().size() > 1 && directory.getList().gateways().isEmpty();
   }
 }

@@ -32,6 +32,7 @@ import org.offpay.api.Problem;
 import org.offpay.api.policy.Policy;
 import org.offpay.api.policy.VersionedPolicy;
 import org.offpay.api.wallet.DenyListUpdate;
+import org.offpay.api.wallet.GatewayList;
 import org.offpay.protocol.sync.SyncRequest;
 import org.offpay.protocol.sync.SyncResponse;
 import org.offpay.protocol.upload.UploadCodec;
@@ -136,11 +137,11 @@ class ApiClientTest {
                         gateway.url("/").uri()),
                     ClientTls.trustPlatform())
                 .withResponseTimeout(Duration.ofHours(1))) {
-      both.setPreferredIndex(0);
+      both.getSelector().setPreferredIndex(0);
       enqueueJson(gateway, 200, new DenyListUpdate(null));
 
       assertThat(both.execute(PublicCalls.getDenyList(0)).denyList()).isNull();
-      assertThat(both.getPreferredIndex()).isOne();
+      assertThat(both.getSelector().selectFirst(System.nanoTime())).isOne();
     }
   }
 
@@ -154,12 +155,88 @@ class ApiClientTest {
                         URI.create("http://127.0.0.1:" + paused.getLocalPort())),
                     ClientTls.trustPlatform())
                 .withResponseTimeout(Duration.ofHours(1))) {
-      both.setPreferredIndex(0);
+      both.getSelector().setPreferredIndex(0);
       enqueueJson(gateway, 503, UNAVAILABLE);
       enqueueJson(gateway, 200, new DenyListUpdate(null));
 
       assertThat(both.execute(PublicCalls.getDenyList(0)).denyList()).isNull();
     }
+  }
+
+  @Test
+  void execute_gatewayRefusesForItself_usesAnotherAtOnceAndStays() throws IOException {
+    try (MockWebServer busy = new MockWebServer()) {
+      busy.start(InetAddress.getLoopbackAddress(), 0);
+      busy.enqueue(
+          new MockResponse.Builder()
+              .code(429)
+              .addHeader("Retry-After", "25")
+              .addHeader("Offpay-Refusal", "gateway")
+              .body(new Buffer().write(ApiJson.write(Problem.of(ErrorCode.OVERLOADED, "busy"))))
+              .build());
+      try (ApiClient both =
+          new ApiClient(
+              List.of(busy.url("/").uri(), gateway.url("/").uri()), ClientTls.trustPlatform())) {
+        for (int call = 0; call < 2; call++) {
+          both.getSelector().setPreferredIndex(0);
+          enqueueJson(gateway, 200, POLICY);
+          assertThat(both.execute(BankCalls.getPolicy())).isEqualTo(POLICY);
+        }
+      }
+      assertThat(busy.getRequestCount()).isOne();
+    }
+  }
+
+  @Test
+  @Timeout(20)
+  void execute_longUploadToAGatewayThatIsReportedDown_isRepeatedWithoutWaitingForASlowLink()
+      throws Exception {
+    List<byte[]> packets = Collections.nCopies(1_000, new byte[300]);
+    List<UploadResult> results =
+        Collections.nCopies(packets.size(), UploadResult.Undecided.PENDING);
+    try (ServerSocket paused = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
+      List<URI> urls =
+          List.of(URI.create("http://127.0.0.1:" + paused.getLocalPort()), gateway.url("/").uri());
+      GatewayList list =
+          new GatewayList(
+              List.of(
+                  new GatewayList.Entry(0, urls.get(0).toString(), "a", true),
+                  new GatewayList.Entry(1, urls.get(1).toString(), "b", false)));
+      enqueueJson(gateway, 200, list);
+      gateway.enqueue(
+          new MockResponse.Builder()
+              .body(new Buffer().write(UploadCodec.encodeResponse(results)))
+              .build());
+      try (ApiClient both = new ApiClient(urls, ClientTls.trustPlatform())) {
+        both.getSelector().recordList(list, System.nanoTime() - TimeUnit.DAYS.toNanos(3));
+        both.getSelector().setPreferredIndex(0);
+
+        assertThat(both.execute(PublicCalls.uploadPackets(packets))).isEqualTo(results);
+      }
+    }
+    assertThat(gateway.takeRequest().getTarget()).isEqualTo("/v1/gateways");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/off%20pay", "/off%20pay/"})
+  void execute_urlWithPath_keepsItAsAPrefix(String path) throws Exception {
+    enqueueJson(gateway, 200, POLICY);
+    try (ApiClient prefixed =
+        new ApiClient(List.of(gateway.url(path).uri()), ClientTls.trustPlatform())) {
+      prefixed.execute(BankCalls.getPolicy());
+    }
+    assertThat(gateway.takeRequest().getTarget()).isEqualTo("/off%20pay/v1/bank/policy");
+  }
+
+  @Test
+  void execute_loneUrlIsUnavailable_retriesOnANewConnection() throws Exception {
+    enqueueJson(gateway, 503, UNAVAILABLE);
+    enqueueJson(gateway, 200, POLICY);
+
+    client.withRetryTimeout(Duration.ofMinutes(1)).execute(BankCalls.getPolicy());
+
+    assertThat(gateway.takeRequest().getConnectionIndex())
+        .isNotEqualTo(gateway.takeRequest().getConnectionIndex());
   }
 
   @Test
@@ -222,10 +299,10 @@ class ApiClientTest {
     URI address = gateway.url("/").uri();
 
     try (ApiClient both = new ApiClient(List.of(address, address), ClientTls.trustPlatform())) {
-      both.setPreferredIndex(0);
+      both.getSelector().setPreferredIndex(0);
       both.execute(call);
 
-      assertThat(both.getPreferredIndex()).isOne();
+      assertThat(both.getSelector().selectFirst(System.nanoTime())).isOne();
     }
   }
 
@@ -242,7 +319,7 @@ class ApiClientTest {
           Collections.nCopies(8, URI.create("http://127.0.0.1:" + unreachable.getLocalPort())));
       addresses.add(gateway.url("/").uri());
       try (ApiClient all = new ApiClient(addresses, ClientTls.trustPlatform())) {
-        all.setPreferredIndex(0);
+        all.getSelector().setPreferredIndex(0);
 
         assertThat(all.execute(PublicCalls.getDenyList(0))).isEqualTo(new DenyListUpdate(null));
       }

@@ -24,10 +24,12 @@ import org.offpay.protocol.Verdict;
 import org.offpay.protocol.crypto.AesGcm;
 import org.offpay.protocol.crypto.SecretBytes;
 import org.offpay.protocol.sync.DatagramToken;
+import org.offpay.protocol.sync.SyncExtensions;
 import org.offpay.protocol.sync.SyncRefusal;
 import org.offpay.protocol.sync.SyncRequest;
 import org.offpay.protocol.sync.SyncResponse;
 import org.offpay.protocol.sync.TokenKeys;
+import org.offpay.protocol.upload.RefusalScope;
 import org.offpay.protocol.upload.UploadResult;
 import org.offpay.protocol.upload.UploadResult.Undecided;
 
@@ -39,6 +41,10 @@ class DatagramExchangeTest {
   private final Cipher cipher = AesGcm.createCipher();
   private final TokenKeys keys = new TokenKeys(BANK_ID, 1, SecretBytes.generate(random));
   private final DatagramToken token = keys.issueToken(random);
+
+  private GatewaySelector selector = createSelector();
+  private long avoidedMask;
+  private RefusalScope refusalScope;
 
   private record Arrival(long nanos, int gatewayIndex, byte[] bytes) {}
 
@@ -128,7 +134,8 @@ class DatagramExchangeTest {
     int completeCount = 0;
     for (int run = 0; run < 300; run++) {
       int packetCount = 1 + random.nextInt(DatagramExchange.MAX_PACKET_COUNT);
-      DatagramExchange exchange = createExchange(packetCount, 1 + run % GATEWAY_COUNT);
+      selector = createSelector();
+      DatagramExchange exchange = createExchange(packetCount);
       PriorityQueue<Arrival> network =
           new PriorityQueue<>(Comparator.comparingLong(Arrival::nanos));
       Set<Integer> sentIndexes = new HashSet<>();
@@ -211,13 +218,13 @@ class DatagramExchangeTest {
   }
 
   @Test
-  void pollTransmission_oneOfThreeDestinationsSilent_movesItsDatagramsAfterOneTimeout() {
-    DatagramExchange exchange = createExchange(DatagramExchange.MAX_PACKET_COUNT, GATEWAY_COUNT);
+  void pollTransmission_gatewayFallsSilentAfterOneAnswer_movesItsDatagramsAfterOneTimeout() {
+    DatagramExchange exchange = createExchange(DatagramExchange.MAX_PACKET_COUNT);
     int answeredCount = 0;
     long nowNanos = 0;
     for (long waitNanos = -1; waitNanos != 0; nowNanos += waitNanos) {
       for (Transmission sent; (sent = exchange.pollTransmission(nowNanos)) != null; ) {
-        if (sent.gatewayIndex() != 1) {
+        if (sent.gatewayIndex() != 0 || answeredCount == 0) {
           answeredCount +=
               exchange
                   .acceptDatagram(answerDatagram(sent, null, 0), sent.gatewayIndex(), ++nowNanos)
@@ -234,12 +241,45 @@ class DatagramExchangeTest {
 
   @Test
   void pollTransmission_packetsInProgressAndAnotherGatewayAnswered_repeatsToTheirOwnGateway() {
-    DatagramExchange exchange = createExchange(6, 2);
+    DatagramExchange exchange = createExchange(6);
     List<Transmission> sent = pollAll(exchange, 0);
-    exchange.acceptDatagram(answerDatagram(sent.get(0), Undecided.RETRY, 0), 0, 1);
-    exchange.acceptDatagram(answerDatagram(sent.get(1), null, 0), 1, 1);
+    long nowNanos = MILLISECONDS.toNanos(300);
+    Transmission probe = pollAll(exchange, nowNanos).get(0);
+    exchange.acceptDatagram(answerDatagram(sent.get(1), Undecided.RETRY, 0), 0, nowNanos + 1);
+    exchange.acceptDatagram(answerDatagram(probe, null, 0), 1, nowNanos + 1);
 
-    assertThat(pollAll(exchange, 2)).extracting(Transmission::gatewayIndex).containsExactly(0);
+    assertThat(pollAll(exchange, nowNanos + 2))
+        .extracting(Transmission::gatewayIndex)
+        .containsExactly(0);
+  }
+
+  @Test
+  void pollTransmission_firstGatewaySilent_probesInAnotherSite() {
+    selector = TestGateways.createSelector("aab", random);
+    DatagramExchange exchange = createExchange(1);
+    pollAll(exchange, 0);
+
+    assertThat(pollAll(exchange, MILLISECONDS.toNanos(300)))
+        .extracting(Transmission::gatewayIndex)
+        .containsExactly(2);
+  }
+
+  @Test
+  void acceptDatagram_gatewaySaysThatItIsBusy_movesTheWindowAtOnceAndStaysAway() {
+    selector = TestGateways.createSelector("abc", random);
+    avoidedMask = 0b011;
+    DatagramExchange exchange = createExchange(30);
+    List<Transmission> sent = pollAll(exchange, 0);
+
+    exchange.acceptDatagram(answerDatagram(sent.get(0), null, 0), 0, 1);
+
+    assertThat(pollAll(exchange, 2))
+        .extracting(Transmission::gatewayIndex)
+        .hasSize(9)
+        .containsOnly(2);
+    exchange.acceptDatagram(answerDatagram(sent.get(1), null, 0), 0, 3);
+    assertThat(pollAll(exchange, 4)).isEmpty();
+    assertThat(selector.selectFirst(4)).isEqualTo(2);
   }
 
   @Test
@@ -248,6 +288,32 @@ class DatagramExchangeTest {
 
     assertThat(pollAll(exchange, 0)).hasSize(10);
     assertThat(pollAll(exchange, DatagramExchange.FIRST_TIMEOUT_NANOS)).hasSize(5);
+  }
+
+  @Test
+  void acceptDatagram_gatewaysRefuseForThemselves_triesEachOnceAndThenWaitsForTheFirst() {
+    refusalScope = RefusalScope.GATEWAY;
+    DatagramExchange exchange = createExchange(1);
+    List<Integer> waitsSeconds = new ArrayList<>();
+    for (int index = 0; index < GATEWAY_COUNT; index++) {
+      List<Transmission> sent = pollAll(exchange, 0);
+      assertThat(sent).extracting(Transmission::gatewayIndex).containsExactly(index);
+      byte[] refusal = answerDatagram(sent.get(0), Undecided.RETRY, 3 + index);
+      waitsSeconds.add(exchange.acceptDatagram(refusal, index, 0).retryAfterSeconds());
+    }
+
+    assertThat(waitsSeconds).containsExactly(0, 0, 3);
+    assertThat(pollAll(exchange, 0)).isEmpty();
+  }
+
+  @Test
+  void acceptDatagram_shardRefuses_sendsNothingMore() {
+    refusalScope = RefusalScope.SHARD;
+    DatagramExchange exchange = createExchange(60);
+    byte[] refusal = answerDatagram(pollAll(exchange, 0).get(0), Undecided.RETRY, 3);
+
+    assertThat(exchange.acceptDatagram(refusal, 0, 1).retryAfterSeconds()).isEqualTo(3);
+    assertThat(pollAll(exchange, 10 * DatagramExchange.FIRST_TIMEOUT_NANOS)).isEmpty();
   }
 
   @Test
@@ -313,7 +379,7 @@ class DatagramExchangeTest {
       assertThat(pollAll(exchange, 0))
           .extracting(Transmission::gatewayIndex)
           .containsExactly(index);
-      exchange.markUnreachable(index);
+      exchange.markUnreachable(index, 0);
     }
 
     assertThat(pollAll(exchange, 0)).isEmpty();
@@ -339,26 +405,25 @@ class DatagramExchangeTest {
     assertThat(nowNanos).isEqualTo(MILLISECONDS.toNanos(30_000));
   }
 
-  private DatagramExchange createExchange(int packetCount) {
-    return createExchange(packetCount, /* destinationCount= */ 1);
+  private GatewaySelector createSelector() {
+    return new GatewaySelector(
+        new GatewayDirectory(TestGateways.listUrls(GATEWAY_COUNT)), 0, random);
   }
 
-  /** The first byte of each packet is its index, and their payment ids select gateways in turn. */
-  private DatagramExchange createExchange(int packetCount, int destinationCount) {
+  /** The first byte of each packet is its index. */
+  private DatagramExchange createExchange(int packetCount) {
     List<byte[]> packets = new ArrayList<>();
     for (int index = 0; index < packetCount; index++) {
       byte[] packet = Arrays.copyOf(new byte[] {(byte) index}, PacketHeader.PACKET_LENGTH);
-      packet[PacketHeader.PAYMENT_ID_OFFSET] = (byte) (index % destinationCount);
       packets.add(packet);
     }
     return new DatagramExchange(
         cipher,
         random,
         token,
-        new SyncRequest(packets, 1, null, null),
-        DatagramRouter.routePackets(packets, GATEWAY_COUNT, 0),
+        new SyncRequest(packets, 1, null, null, SyncExtensions.EMPTY),
         0,
-        GATEWAY_COUNT,
+        selector,
         0);
   }
 
@@ -375,7 +440,13 @@ class DatagramExchangeTest {
             .toList();
     List<DatagramToken> tokens = Collections.nCopies(request.tokenCount(), keys.issueToken(random));
     SyncResponse response =
-        new SyncResponse(0, retryAfterSeconds, results, tokens, null, null, null, new byte[0]);
+        new SyncResponse(0, retryAfterSeconds, results, tokens, null, null, null, new byte[0])
+            .withVersionOf(request)
+            .withAvoidedGateways(avoidedMask);
+    if (refusalScope != null) {
+      response =
+          response.withExtension(SyncExtensions.Tag.REFUSAL_SCOPE, refusalScope.encodeExtension());
+    }
     return token.encryptResponse(cipher, random, sent.datagram(), response.encode());
   }
 

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Proxy;
+import java.net.URI;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import mockwebserver3.MockResponse;
@@ -49,15 +51,15 @@ class HedgedCallTest {
   void execute_firstAttemptConnectsAfterTheSecond_sendsOneRequest() throws IOException {
     CompletableFuture<Boolean> unused =
         CompletableFuture.supplyAsync(() -> awaitRequest() && firstLookup.complete(true));
+    URI url = gateway.url("/").newBuilder().host("gateway.test").build().uri();
+    GatewaySelector selector =
+        new GatewaySelector(new GatewayDirectory(List.of(url, url)), 0, new Random(1));
     HedgedCall<VersionedPolicy> call =
         new HedgedCall<>(
-            (index, siblings) ->
-                new HttpAttempt<>(
-                    createClient(index),
-                    gateway.url("/").newBuilder().host("gateway.test").build().uri(),
-                    BankCalls.getPolicy(),
-                    siblings),
-            2);
+            this::createClient,
+            selector,
+            new GatewayFailover(selector, new Random(1)),
+            BankCalls.getPolicy());
 
     assertThat(call.execute()).isEqualTo(POLICY);
 

@@ -157,13 +157,19 @@ public final class CertificateOperations {
     return certificates.stream().map(certificate -> certificate.identity().name()).toList();
   }
 
-  /** Issues a certificate with the role of {@code identity}, unless the holder's newest has it. */
-  void changeRole(Identity identity, Topology topology) throws IOException {
+  /**
+   * Issues a certificate with the role and the names that {@code topology} gives {@code server},
+   * and returns false if its newest already has them.
+   */
+  boolean updateCertificate(ServerId server, Topology topology) throws IOException {
+    Identity identity = server.toIdentity(topology);
+    List<String> hostNames = ClusterProvisioner.listHostNames(topology, server);
     IssuedCertificate newest = getNewestCertificate(identity.name());
-    if (!newest.identity().equals(identity)) {
-      authority.issueCertificate(
-          identity, topology.getGeneration(identity.name()), newest.hostNames());
+    if (newest.identity().equals(identity) && newest.hostNames().equals(hostNames)) {
+      return false;
     }
+    authority.issueCertificate(identity, topology.getGeneration(identity.name()), hostNames);
+    return true;
   }
 
   /** Revokes one serial number or all of a holder's. The offline directory may lack some. */

@@ -65,6 +65,13 @@ public record GatewayClients(
     return listUris(Gateway::servesPublicApi, Gateway::publicAddress);
   }
 
+  /**
+   * Returns the URL in enrolment links: the first that phones use, which may be a load balancer's.
+   */
+  public URI getWebWalletUrl() {
+    return Zones.listPublicUrls(gateways).get(0);
+  }
+
   /** Returns a client of the bank listener. */
   public ApiClient createBankClient() {
     return new ApiClient(listUris(Gateway::servesBankApi, Gateway::bankAddress), bankTls);

@@ -3,14 +3,17 @@ package org.offpay.admin;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.offpay.admin.provision.BalancerUrls;
 import org.offpay.admin.provision.CertificateAuthority;
 import org.offpay.admin.provision.ClusterLayout;
 import org.offpay.admin.provision.ClusterProvisioner;
@@ -67,15 +70,18 @@ public final class TopologyEditor {
     for (Gateway existing : current.gateways()) {
       GatewayRole expectedRole =
           requireNonNullElse(role, requireNonNullElse(existing.role(), GatewayRole.BOTH));
-      if (existing.equals(ClusterLayout.parseGateway(existing.id(), spec).withRole(expectedRole))) {
+      if (BalancerUrls.NONE
+          .applyTo(existing)
+          .equals(ClusterLayout.parseGateway(existing.id(), spec).withRole(expectedRole))) {
         return completeAddition(ServerId.ofGateway(existing.id()), current);
       }
     }
     ServerId server = findUnusedId(ServerId.Kind.GATEWAY);
     boolean hasRoles = hasRoles(current);
-    Gateway gateway =
+    Gateway parsed =
         ClusterLayout.parseGateway(server.index(), spec)
             .withRole(requireNonNullElse(role, hasRoles ? GatewayRole.PUBLIC : GatewayRole.BOTH));
+    Gateway gateway = BalancerUrls.findShared(current.gateways(), parsed).applyTo(parsed);
     if (!hasRoles && gateway.role() != null) {
       requireRoleSupport();
     }
@@ -120,9 +126,57 @@ public final class TopologyEditor {
     }
 
     for (ServerId server : servers) {
-      new CertificateOperations(directory).changeRole(server.toIdentity(changed), changed);
+      new CertificateOperations(directory).updateCertificate(server, changed);
     }
     admin.updateTopology(change);
+  }
+
+  /**
+   * Sets the URL of the load balancer in front of one API, and returns the gateways that got a new
+   * certificate. Repeating it completes an interrupted change.
+   *
+   * @param api {@code PUBLIC} or {@code BANK}
+   * @param url null for none
+   * @param servers empty for all gateways
+   */
+  public List<ServerId> setBalancerUrl(GatewayRole api, @Nullable URI url, List<ServerId> servers)
+      throws IOException {
+    if (api == GatewayRole.BOTH) {
+      throw new IllegalArgumentException("API must be public or bank, got both");
+    }
+    Topology current = admin.fetchTopology();
+    List<ServerId> gateways =
+        current.gateways().stream().map(gateway -> ServerId.ofGateway(gateway.id())).toList();
+    for (ServerId server : servers) {
+      if (!gateways.contains(server)) {
+        throw new IllegalArgumentException(server + " is not a gateway of the topology");
+      }
+    }
+    if (current.gateways().stream()
+        .allMatch(gateway -> gateway.equals(BalancerUrls.NONE.applyTo(gateway)))) {
+      requireMetric(
+          MonitoringServer.TOPOLOGY_FORMAT_METRIC, "load balancer URLs need release 0.8.0");
+    }
+    List<ServerId> selected = servers.isEmpty() ? gateways : servers;
+    UnaryOperator<Gateway> changeGateway =
+        gateway -> {
+          if (!selected.contains(ServerId.ofGateway(gateway.id()))) {
+            return gateway;
+          }
+          return api == GatewayRole.PUBLIC
+              ? gateway.withUrls(url, gateway.bankUrl())
+              : gateway.withUrls(gateway.publicUrl(), url);
+        };
+    UnaryOperator<Topology> change =
+        topology -> topology.withGateways(topology.gateways().stream().map(changeGateway).toList());
+    List<ServerId> renewed = new ArrayList<>();
+    for (ServerId server : selected) {
+      if (new CertificateOperations(directory).updateCertificate(server, change.apply(current))) {
+        renewed.add(server);
+      }
+    }
+    admin.updateTopology(change);
+    return renewed;
   }
 
   /** Moves no replica: {@link ShardMover#rebalanceShards} does that. */

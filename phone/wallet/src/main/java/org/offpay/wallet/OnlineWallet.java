@@ -92,7 +92,8 @@ public final class OnlineWallet {
     this.gateways = gateways;
     BankId bankId = wallet.getBankKeys().getBankId();
     this.client = new WalletClient(gateways, bankId, wallet.getId(), device.key(), device.clock());
-    this.syncClient = new SyncClient(gateways, new WalletTokens(device));
+    this.syncClient =
+        new SyncClient(gateways, new WalletTokens(device), new WalletGateways(device));
     this.allowances = new AllowanceRefresher(device, client);
     this.uploader = new PaymentUploader(wallet, syncClient, allowances);
     this.recovery = new EpochRecovery(device, gateways, client);

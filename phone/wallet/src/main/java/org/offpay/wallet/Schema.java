@@ -8,6 +8,7 @@ import org.offpay.api.ApiJson;
 import org.offpay.api.Currency;
 import org.offpay.api.history.Cursor;
 import org.offpay.api.wallet.BankInfo;
+import org.offpay.api.wallet.GatewayList;
 import org.offpay.api.wallet.RefundId;
 import org.offpay.api.wallet.RefundRequest;
 import org.offpay.api.wallet.WalletDevice;
@@ -144,6 +145,8 @@ final class Schema {
           99,
           tokens -> new ByteWriter().writeList(tokens, DatagramToken::encode).toBytes(),
           reader -> reader.readList(SyncRequest.MAX_TOKEN_COUNT, DatagramToken::readFrom));
+  static final Cell<GatewayList> GATEWAY_LIST =
+      new Cell<>(110, Schema::encodeJson, reader -> readJson(reader, GatewayList.class));
 
   // Only PaymentHistory writes the tables below.
   static final WalletTable<PaymentId, PaymentRecord> PAYMENTS =

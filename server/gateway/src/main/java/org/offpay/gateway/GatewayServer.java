@@ -10,10 +10,12 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.offpay.banking.TicketSupport;
 import org.offpay.cluster.config.DocumentType;
 import org.offpay.cluster.config.GatewayConfig;
+import org.offpay.cluster.config.Zones;
 import org.offpay.cluster.monitoring.CertificateMetrics;
 import org.offpay.cluster.monitoring.DiskMetrics;
 import org.offpay.cluster.monitoring.MonitoringServer;
@@ -29,6 +31,7 @@ import org.offpay.crypto.keyring.KeyRingDocument;
 import org.offpay.crypto.keyring.KeyRingOpener;
 import org.offpay.crypto.keyring.OnlineKeys;
 import org.offpay.gateway.budget.ByteBudget;
+import org.offpay.gateway.http.CrossOrigin;
 import org.offpay.gateway.http.Listeners;
 import org.offpay.gateway.http.Route;
 import org.offpay.gateway.http.UploadHandler;
@@ -37,6 +40,8 @@ import org.offpay.gateway.packets.LedgerCluster;
 import org.offpay.gateway.packets.PacketCrypto;
 import org.offpay.gateway.packets.PacketPipeline;
 import org.offpay.gateway.packets.RequestVerifier;
+import org.offpay.gateway.peers.Condition;
+import org.offpay.gateway.peers.PeerMonitor;
 import org.offpay.gateway.routes.JsonApi;
 import org.offpay.gateway.spool.BacklogCopier;
 import org.offpay.gateway.spool.CopyReplayer;
@@ -73,8 +78,16 @@ public final class GatewayServer implements AutoCloseable {
   private static final Duration MAX_WARM_UP_DURATION =
       Duration.ofSeconds(Long.getLong("offpay.warmUp.maxSeconds", 0));
 
+  /** Set and explained in {@code gateway.options}. */
+  private static final Duration DRAIN_DURATION =
+      Duration.ofSeconds(Long.getLong("offpay.drain.seconds", 0));
+
+  private static final String ISOLATION_PROBLEM = "it gets no answer from any shard";
+
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
   private volatile Supplier<Optional<String>> readinessProblem = () -> Optional.of("starting");
+  private volatile BooleanSupplier hasLoadBalancer = () -> false;
+  private volatile boolean isStopping;
 
   private GatewayServer() {}
 
@@ -98,9 +111,10 @@ public final class GatewayServer implements AutoCloseable {
   private void startComponents(GatewayConfig config, Path directory, Path dataDirectory)
       throws IOException {
     PrometheusMeterRegistry registry = MonitoringServer.createRegistry();
-    addResource(
-        MonitoringServer.start(
-            config.monitoringAddress(), directory, registry, () -> readinessProblem.get()));
+    MonitoringServer monitoring =
+        addResource(
+            MonitoringServer.start(
+                config.monitoringAddress(), directory, registry, () -> readinessProblem.get()));
     KeyRingOpener opener =
         new KeyRingOpener(NativeCryptoProvider.INSTANCE, KeyFiles.readWrappingKey(directory));
     DocumentType<OnlineKeys> keyType = KeyRingDocument.createOpenedType(opener::openRing);
@@ -178,15 +192,29 @@ public final class GatewayServer implements AutoCloseable {
       listeners.startBankListener(config.bankListenAddress(), api.listBankRoutes(), registry);
       logger.info("{} serves the bank API on {}", identity, config.bankListenAddress());
     }
+    BooleanSupplier isIsolated =
+        () -> pipeline.countUnreachableShards() == ledger.getTopology().shards().size();
     if (identity.role() == Role.BANK_GATEWAY) {
-      readinessProblem = Optional::empty;
+      readinessProblem =
+          () -> Optional.of(ISOLATION_PROBLEM).filter(unused -> isIsolated.getAsBoolean());
+      hasLoadBalancer = monitoring::isPolledForReadiness;
       return;
     }
 
     List<Route> publicRoutes = new ArrayList<>(api.listPublicRoutes());
     publicRoutes.add(UploadHandler.createRoute(pipeline, registry));
-    publicRoutes.addAll(WebWalletRoutes.createRoutes());
+    publicRoutes.addAll(
+        WebWalletRoutes.createRoutes(Zones.listPublicUrls(ledger.getTopology().gateways())));
     SyncService sync = new SyncService(api.getOperations(), pipeline, requestVerifier, registry);
+    PeerMonitor peers =
+        addResource(
+            new PeerMonitor(
+                config.gatewayId(),
+                ledger::getTopology,
+                () -> cluster.getKeys().getTokenKeys(),
+                sync.getAdvice()));
+    publicRoutes.add(peers.createRoute());
+    publicRoutes.add(CrossOrigin.PREFLIGHT_ROUTE);
     PublicPort publicPort =
         addResource(
             new PublicPort(
@@ -205,7 +233,21 @@ public final class GatewayServer implements AutoCloseable {
                 batchVerifier,
                 MAX_WARM_UP_DURATION,
                 publicPort));
-    readinessProblem = () -> warmUp.isRunning() ? Optional.of("warming up") : Optional.empty();
+    peers.start(
+        () -> {
+          if (isStopping || isIsolated.getAsBoolean()) {
+            return isStopping ? Condition.STOPPING : Condition.ISOLATED;
+          }
+          return warmUp.isRunning() || pipeline.isLagging() ? Condition.BUSY : Condition.SERVING;
+        },
+        registry);
+    // When the whole ledger is down, the gateways must still get packets, which they keep.
+    readinessProblem =
+        () ->
+            isIsolated.getAsBoolean() && !peers.isOutageGeneral()
+                ? Optional.of(ISOLATION_PROBLEM)
+                : Optional.of("warming up").filter(unused -> warmUp.isRunning());
+    hasLoadBalancer = monitoring::isPolledForReadiness;
     logger.info("{} serves the public API on {}", identity, config.publicListenAddress());
   }
 
@@ -214,10 +256,27 @@ public final class GatewayServer implements AutoCloseable {
     return resource;
   }
 
+  /** Keeps serving while a load balancer notices that {@code /ready} fails. */
+  private void drainTraffic() {
+    logger.info(
+        "Serving for another {} s, until load balancers have removed this gateway",
+        DRAIN_DURATION.toSeconds());
+    try {
+      Thread.sleep(DRAIN_DURATION.toMillis());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
   /** Stops listening, lets each delivered packet be decided or spooled, and releases everything. */
   @Override
   public synchronized void close() {
     readinessProblem = () -> Optional.of("stopping");
+    boolean needsDrain = !isStopping && hasLoadBalancer.getAsBoolean();
+    isStopping = true;
+    if (needsDrain) {
+      drainTraffic();
+    }
     while (!resources.isEmpty()) {
       try {
         resources.pop().close();

@@ -26,6 +26,8 @@ import io.netty.util.concurrent.GlobalEventExecutor;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import io.netty.util.concurrent.Promise;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -72,7 +74,9 @@ public final class Transport implements AutoCloseable {
           new DefaultThreadFactory("rpc-blocking", true),
           new ThreadPoolExecutor.DiscardPolicy());
 
-  private final AddressResolver resolver = new AddressResolver(Address::resolve, blockingExecutor);
+  private final AddressRotation rotation = new AddressRotation(InetAddress::getAllByName);
+  private final AddressResolver resolver =
+      new AddressResolver(rotation::selectAddress, blockingExecutor);
 
   /** Uses one I/O thread of each kind for every 8 processors, at least 1 and at most 4. */
   public Transport(TlsCredentials credentials) {
@@ -204,12 +208,14 @@ public final class Transport implements AutoCloseable {
             .handler(createInitializer(addHandlers));
     Runnable connect =
         () -> {
-          ChannelFuture connection = bootstrap.connect(resolver.resolveAddress(address));
+          InetSocketAddress target = resolver.resolveAddress(address);
+          ChannelFuture connection = bootstrap.connect(target);
           connection.addListener(
               unused -> {
                 if (connection.isSuccess()) {
                   result.setSuccess(connection.channel());
                 } else {
+                  rotation.recordFailure(address, target);
                   result.setFailure(connection.cause());
                 }
               });

@@ -9,7 +9,8 @@ public final class WebWalletLinks {
   private WebWalletLinks() {}
 
   /** Puts {@code code} in the fragment, which a browser sends to no server. */
-  public static URI createEnrolmentLink(URI origin, String code) {
-    return origin.resolve(PATH + "#code=" + code);
+  public static URI createEnrolmentLink(URI gatewayUrl, String code) {
+    return gatewayUrl.resolve(
+        gatewayUrl.getRawPath().replaceAll("/+$", "") + PATH + "#code=" + code);
   }
 }

@@ -1,10 +1,12 @@
 package org.offpay.protocol.sync;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.offpay.protocol.Protocol;
 import org.offpay.protocol.encoding.ByteReader;
 import org.offpay.protocol.encoding.ByteWriter;
+import org.offpay.protocol.upload.RefusalScope;
 import org.offpay.protocol.upload.UploadCodec;
 import org.offpay.protocol.upload.UploadResult;
 
@@ -97,6 +99,26 @@ public record SyncResponse(
     int packetCount = request.packets().size();
     Protocol.requireRange("result count", response.results.size(), packetCount, packetCount);
     return response;
+  }
+
+  /** Returns what {@code retryAfterSeconds} is for, or null if the response does not say. */
+  public @Nullable RefusalScope findRefusalScope() {
+    return extensions == null
+        ? null
+        : RefusalScope.findByExtension(extensions.find(SyncExtensions.Tag.REFUSAL_SCOPE));
+  }
+
+  /** Returns bit {@code id % 64} of each gateway that is down or busy. */
+  public long getAvoidedGateways() {
+    byte[] mask = extensions == null ? null : extensions.find(SyncExtensions.Tag.GATEWAYS);
+    return mask == null || mask.length < Long.BYTES ? 0 : ByteBuffer.wrap(mask).getLong();
+  }
+
+  public SyncResponse withAvoidedGateways(long mask) {
+    return mask == 0
+        ? this
+        : withExtension(
+            SyncExtensions.Tag.GATEWAYS, new ByteWriter(Long.BYTES).writeInt64(mask).toBytes());
   }
 
   public byte[] encode() {

@@ -33,7 +33,8 @@ public record ClusterLayout(
     List<String> gatewaySpecs,
     List<String> bankGatewaySpecs,
     int shardCount,
-    int replicaCount) {
+    int replicaCount,
+    BalancerUrls balancerUrls) {
   public static final int DEFAULT_NODE_PORT = 7400;
   public static final int DEFAULT_GATEWAY_PORT = 8443;
   public static final int NODE_PORT_COUNT = 2;
@@ -51,6 +52,15 @@ public record ClusterLayout(
   }
 
   public ClusterLayout(
+      List<String> nodeSpecs,
+      List<String> gatewaySpecs,
+      List<String> bankGatewaySpecs,
+      int shardCount,
+      int replicaCount) {
+    this(nodeSpecs, gatewaySpecs, bankGatewaySpecs, shardCount, replicaCount, BalancerUrls.NONE);
+  }
+
+  public ClusterLayout(
       List<String> nodeSpecs, List<String> gatewaySpecs, int shardCount, int replicaCount) {
     this(nodeSpecs, gatewaySpecs, List.of(), shardCount, replicaCount);
   }
@@ -65,7 +75,7 @@ public record ClusterLayout(
 
   public ClusterLayout withShardCount(int newShardCount) {
     return new ClusterLayout(
-        nodeSpecs, gatewaySpecs, bankGatewaySpecs, newShardCount, replicaCount);
+        nodeSpecs, gatewaySpecs, bankGatewaySpecs, newShardCount, replicaCount, balancerUrls);
   }
 
   /** Throws if a server's specification is malformed, or two servers share a port. */
@@ -78,7 +88,7 @@ public record ClusterLayout(
         IntStream.range(0, nodeSpecs.size())
             .mapToObj(id -> parseNode(id, nodeSpecs.get(id)))
             .toList();
-    List<Gateway> gateways = createGateways();
+    List<Gateway> gateways = createGateways().stream().map(balancerUrls::applyTo).toList();
     checkDistinctAddresses(nodes, gateways);
     List<Shard> shards =
         ShardPlacement.placeShards(nodes, List.of(), shardCount, replicaCount, ShardState.ACTIVE);

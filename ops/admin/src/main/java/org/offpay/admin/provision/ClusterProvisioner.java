@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toMap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -85,11 +86,8 @@ public final class ClusterProvisioner {
       throws IOException {
     Path serverDirectory = directory.getServerDirectory(server);
     new MonitoringTokens(directory).copyAccess(serverDirectory);
-    String host = server.getMonitoringAddress(topology).host();
     new CertificateAuthority(directory.getPath())
-        .issueCertificate(
-            server.toIdentity(topology),
-            host.equals("127.0.0.1") ? List.of(host, "localhost") : List.of(host));
+        .issueCertificate(server.toIdentity(topology), listHostNames(topology, server));
 
     if (server.isNode()) {
       Node node = topology.getNode(server.index());
@@ -111,6 +109,18 @@ public final class ClusterProvisioner {
     }
     ConfigCodec.write(
         FileNames.getInitialDocumentFile(serverDirectory, Topology.DOCUMENT_NAME), topology);
+  }
+
+  /** Returns the names in the certificate of {@code server}: its own and its load balancers'. */
+  public static List<String> listHostNames(Topology topology, ServerId server) {
+    List<String> hosts = new ArrayList<>(List.of(server.getMonitoringAddress(topology).host()));
+    if (!server.isNode()) {
+      hosts.addAll(BalancerUrls.listHosts(topology.getGateway(server.index())));
+    }
+    if (hosts.contains("127.0.0.1")) {
+      hosts.add("localhost");
+    }
+    return hosts.stream().distinct().toList();
   }
 
   /** Throws unless {@code directory} is absent or empty. */

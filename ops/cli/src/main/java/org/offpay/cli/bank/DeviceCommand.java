@@ -75,8 +75,7 @@ final class DeviceCommand {
             bank.execute(
                 BankCalls.createEnrolmentCode(wallet, lifetime.getMillis(), device.name()));
         URI link =
-            WebWalletLinks.createEnrolmentLink(
-                bank.gateways().listPublicUris().get(0), code.code());
+            WebWalletLinks.createEnrolmentLink(bank.gateways().getWebWalletUrl(), code.code());
         codes.add(new DeviceCode(device.name(), code.code(), link, code.expiresAtMillis()));
         table.addRow(
             device.name(), Instant.ofEpochMilli(code.expiresAtMillis()), code.code(), link);

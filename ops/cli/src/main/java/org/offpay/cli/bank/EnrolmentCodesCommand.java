@@ -128,7 +128,7 @@ final class EnrolmentCodesCommand extends BankApiCommand {
     Path directory = requireNonNull(outputFile.toAbsolutePath().getParent());
     DurableFiles.createDirectories(directory);
     Path partialFile = Files.createTempFile(directory, outputFile.getFileName() + ".", ".partial");
-    URI origin = bank.gateways().listPublicUris().get(0);
+    URI origin = bank.gateways().getWebWalletUrl();
     try {
       try (Writer writer = Files.newBufferedWriter(partialFile)) {
         writer.write("wallet_reference,wallet,code,link,expires_at" + CsvText.LINE_END);

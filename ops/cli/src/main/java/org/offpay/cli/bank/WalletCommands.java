@@ -242,8 +242,7 @@ final class WalletCommands {
       OutputOption output)
       throws IOException {
     EnrolmentCode code = bank.execute(BankCalls.createEnrolmentCode(wallet, lifetimeMillis));
-    URI link =
-        WebWalletLinks.createEnrolmentLink(bank.gateways().listPublicUris().get(0), code.code());
+    URI link = WebWalletLinks.createEnrolmentLink(bank.gateways().getWebWalletUrl(), code.code());
 
     record Result(
         WalletId wallet,

@@ -2,8 +2,10 @@ package org.offpay.cli.cluster;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.offpay.admin.ClusterDirectory;
 import org.offpay.admin.ServerId;
+import org.offpay.admin.provision.BalancerUrls;
 import org.offpay.admin.provision.ClusterLayout;
 import org.offpay.cli.common.TextTable;
 import org.offpay.cluster.config.Topology;
@@ -50,6 +52,19 @@ final class LayoutOptions {
   private List<String> bankGatewaySpecs = new ArrayList<>();
 
   @Option(
+      names = "--public-url",
+      paramLabel = "URL",
+      description =
+          "A load balancer for phones. Enrolment links and the gateways' certificates name it.")
+  private @Nullable String publicUrl;
+
+  @Option(
+      names = "--bank-url",
+      paramLabel = "URL",
+      description = "A load balancer for the bank API. The bank gateways' certificates name it.")
+  private @Nullable String bankUrl;
+
+  @Option(
       names = "--replicas",
       paramLabel = "N",
       description = "Replicas of each shard: 3 (default) or 5; at most one on each node.")
@@ -60,7 +75,15 @@ final class LayoutOptions {
   }
 
   ClusterLayout createLayout(int shardCount) {
-    return new ClusterLayout(nodeSpecs, gatewaySpecs, bankGatewaySpecs, shardCount, replicaCount);
+    return new ClusterLayout(
+        nodeSpecs,
+        gatewaySpecs,
+        bankGatewaySpecs,
+        shardCount,
+        replicaCount,
+        new BalancerUrls(
+            publicUrl == null ? null : BalancerUrls.parseUrl(publicUrl),
+            bankUrl == null ? null : BalancerUrls.parseUrl(bankUrl)));
   }
 
   /** Tells the operator where each server's directory goes and how to start it. */

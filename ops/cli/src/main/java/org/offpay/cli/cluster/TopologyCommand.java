@@ -1,12 +1,14 @@
 package org.offpay.cli.cluster;
 
 import java.io.IOException;
+import java.net.URI;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.offpay.admin.ClusterAdmin;
 import org.offpay.admin.ServerId;
 import org.offpay.admin.ShardMover;
 import org.offpay.admin.TopologyEditor;
+import org.offpay.admin.provision.BalancerUrls;
 import org.offpay.cli.common.ClusterOption;
 import org.offpay.cluster.config.GatewayRole;
 import picocli.CommandLine.Command;
@@ -62,6 +64,36 @@ public final class TopologyCommand {
       printLine(
           "Then run 'offpay tls revoke-superseded': until then, the old certificates keep their rights.");
       printLine(admin.getDirectory().describeOfflineChange());
+    }
+  }
+
+  @Command(name = "set-url", description = "Name the load balancer in front of gateways.")
+  void setUrl(
+      @Mixin ClusterOption cluster,
+      @Parameters(index = "0", paramLabel = "API", description = "public or bank") GatewayRole api,
+      @Parameters(
+              index = "1",
+              paramLabel = "URL",
+              description = "https://HOST[:PORT][/PATH], or none")
+          String urlText,
+      @Parameters(
+              index = "2..*",
+              arity = "0..*",
+              paramLabel = "GATEWAY",
+              description = "gateway-N (default: all)")
+          @Nullable List<String> names)
+      throws IOException {
+    URI url = urlText.equalsIgnoreCase("none") ? null : BalancerUrls.parseUrl(urlText);
+    List<ServerId> servers =
+        names == null ? List.of() : names.stream().map(ServerId::parse).toList();
+    try (ClusterAdmin admin = cluster.connectAdmin()) {
+      List<ServerId> renewed = new TopologyEditor(admin).setBalancerUrl(api, url, servers);
+      printLine("Changed the URL.");
+      if (!renewed.isEmpty()) {
+        printLine(
+            "Copy the new tls-identity.pem of " + renewed + " to their hosts. They reload it.");
+        printLine(admin.getDirectory().describeOfflineChange());
+      }
     }
   }
 

@@ -2,6 +2,7 @@ package org.offpay.cluster.config;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.math.BigInteger;
+import java.net.URI;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -30,7 +31,10 @@ public record Topology(
   /** Name of the cluster document that holds the current topology. */
   public static final String DOCUMENT_NAME = "topology";
 
-  /** The value of {@code offpay_topology_format} on servers that read the zones of gateways. */
+  /**
+   * The value of {@code offpay_topology_format} on servers that read the zones and URLs of
+   * gateways.
+   */
   public static final int FORMAT = 2;
 
   /** A ledger node, with the address that it advertises and its failure zone. */
@@ -51,6 +55,9 @@ public record Topology(
    *
    * @param role null for both, which is the only form that releases before 0.6.0 read
    * @param zone null for a zone named after its host, the only form that releases before 0.8.0 read
+   * @param publicUrl that of a load balancer in front of the public API; null for none, as in those
+   *     releases
+   * @param bankUrl the same for the bank API
    */
   public record Gateway(
       int id,
@@ -58,7 +65,9 @@ public record Topology(
       Address bankAddress,
       int monitoringPort,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable GatewayRole role,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String zone) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String zone,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable URI publicUrl,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable URI bankUrl) {
     public Gateway {
       role = role == GatewayRole.BOTH ? null : role;
       check(id >= 0, "id must not be negative, got %d", id);
@@ -66,7 +75,7 @@ public record Topology(
     }
 
     public Gateway(int id, Address publicAddress, Address bankAddress, int monitoringPort) {
-      this(id, publicAddress, bankAddress, monitoringPort, null, null);
+      this(id, publicAddress, bankAddress, monitoringPort, null, null, null, null);
     }
 
     public Address getMonitoringAddress() {
@@ -87,11 +96,23 @@ public record Topology(
     }
 
     public Gateway withRole(GatewayRole newRole) {
-      return new Gateway(id, publicAddress, bankAddress, monitoringPort, newRole, zone);
+      return new Gateway(
+          id, publicAddress, bankAddress, monitoringPort, newRole, zone, publicUrl, bankUrl);
     }
 
     public Gateway withZone(@Nullable String newZone) {
-      return new Gateway(id, publicAddress, bankAddress, monitoringPort, role, newZone);
+      return new Gateway(
+          id, publicAddress, bankAddress, monitoringPort, role, newZone, publicUrl, bankUrl);
+    }
+
+    public Gateway withUrls(@Nullable URI newPublicUrl, @Nullable URI newBankUrl) {
+      return new Gateway(
+          id, publicAddress, bankAddress, monitoringPort, role, zone, newPublicUrl, newBankUrl);
+    }
+
+    /** Returns the URL under which phones reach this gateway. */
+    public URI resolvePublicUrl() {
+      return publicUrl == null ? URI.create("https://" + publicAddress) : publicUrl;
     }
 
     public String resolveZone() {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
+import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -47,6 +48,16 @@ public final class Zones {
         .map(Map.Entry::getKey)
         .sorted()
         .toList();
+  }
+
+  /** Returns the gateways that serve phones, in their order of failover. */
+  public static List<Gateway> listPublicGateways(List<Gateway> gateways) {
+    return interleaveGateways(gateways.stream().filter(Gateway::servesPublicApi).toList());
+  }
+
+  /** Returns the distinct URLs under which phones reach those. */
+  public static List<URI> listPublicUrls(List<Gateway> gateways) {
+    return listPublicGateways(gateways).stream().map(Gateway::resolvePublicUrl).distinct().toList();
   }
 
   /**

@@ -37,6 +37,9 @@ public final class MonitoringServer implements AutoCloseable {
    */
   private static final int MAX_THREAD_COUNT = 64;
 
+  /** Longer than the default check interval of common load balancers. */
+  private static final long MAX_POLL_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(2);
+
   private record Response(int status, String body) {}
 
   /** Micrometer rotates a timer's maximum by wall time, so a step of the clock would freeze it. */
@@ -67,6 +70,7 @@ public final class MonitoringServer implements AutoCloseable {
   private final TokenCheck tokenCheck;
   private final PrometheusMeterRegistry registry;
   private final Supplier<Optional<String>> readinessProblem;
+  private volatile long lastPollNanos = System.nanoTime() - MAX_POLL_INTERVAL_NANOS;
 
   private MonitoringServer(
       HttpServer server,
@@ -124,6 +128,13 @@ public final class MonitoringServer implements AutoCloseable {
     return server.getAddress().getPort();
   }
 
+  /**
+   * Returns whether a caller with the probe token, such as a load balancer, polls {@code /ready}.
+   */
+  public boolean isPolledForReadiness() {
+    return System.nanoTime() - lastPollNanos < MAX_POLL_INTERVAL_NANOS;
+  }
+
   private void handleExchange(HttpExchange exchange) throws IOException {
     try (exchange) {
       Response response = createResponse(exchange);
@@ -152,7 +163,11 @@ public final class MonitoringServer implements AutoCloseable {
       exchange.getResponseHeaders().set("Allow", "GET, HEAD");
       return new Response(405, "method must be GET or HEAD\n");
     }
-    return switch (exchange.getRequestURI().getPath()) {
+    String path = exchange.getRequestURI().getPath();
+    if (scope == TokenCheck.Scope.PROBE && path.equals("/ready")) {
+      lastPollNanos = System.nanoTime();
+    }
+    return switch (path) {
       case "/health" -> new Response(200, "ok\n");
       case "/ready" ->
           readinessProblem

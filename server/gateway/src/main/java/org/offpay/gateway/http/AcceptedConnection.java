@@ -119,6 +119,7 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
   private boolean isStopping;
   private boolean isLingering;
   private boolean isHeadRequest;
+  private boolean isCrossOrigin;
   private boolean isKeepAlive;
   private HttpVersion version = HttpVersion.HTTP_1_1;
 
@@ -471,6 +472,7 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
     isResponding = true;
     hasResponse = false;
     isHeadRequest = head.method().equals(HttpMethod.HEAD);
+    isCrossOrigin = head.headers().contains(HttpHeaderNames.ORIGIN) && router.allowsOtherOrigins();
     isKeepAlive = HttpUtil.isKeepAlive(head);
     version = head.protocolVersion();
   }
@@ -519,6 +521,9 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
         new DefaultHttpResponse(
             HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(response.status()));
     response.headers().forEach(message.headers()::add);
+    if (isCrossOrigin) {
+      CrossOrigin.addHeaders(message.headers());
+    }
     message.headers().add(HttpHeaderNames.DATE, DateHeader.formatTime(System.currentTimeMillis()));
     if (response.status() != HttpURLConnection.HTTP_NOT_MODIFIED) {
       message.headers().addInt(HttpHeaderNames.CONTENT_LENGTH, response.body().length);

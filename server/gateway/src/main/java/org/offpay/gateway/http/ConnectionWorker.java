@@ -147,6 +147,7 @@ final class ConnectionWorker {
     handler.setHandshakeTimeoutMillis(0);
     channel
         .pipeline()
+        .addLast("proxy", new ProxyHeaderFilter())
         .addLast("filter", new CloseNotifyFilter(handler, decoder))
         .addLast("tls", handler);
   }

@@ -82,7 +82,14 @@ final class Router {
   Match findRoute(String method, RequestTarget target) {
     String routeMethod = method.equals("HEAD") ? "GET" : method;
     Match match = literalMatches.get(List.of(routeMethod, target.getRawPath()));
+    if (match == null) {
+      match = literalMatches.get(List.of(routeMethod, CrossOrigin.ANY_PATH));
+    }
     return match != null ? match : matchTemplates(routeMethod, target);
+  }
+
+  boolean allowsOtherOrigins() {
+    return literalMatches.containsKey(List.of("OPTIONS", CrossOrigin.ANY_PATH));
   }
 
   private Match matchTemplates(String method, RequestTarget target) {

@@ -202,6 +202,11 @@ public final class PacketPipeline implements AutoCloseable {
     return isOverloaded() && nowNanos - lastCheckNanos > MAX_CHECK_GAP_NANOS;
   }
 
+  /** Counts the shards that have not answered since the start or a timeout. */
+  public int countUnreachableShards() {
+    return prober.countUnreachableShards();
+  }
+
   /** Returns the {@code Retry-After}, in seconds, of an upload that got no lease. */
   public long refuseUpload(int packetCount) {
     return retrySchedule.scheduleRetry(packetCount, scheduler.getNowNanos());

@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import javax.crypto.Cipher;
 import org.offpay.gateway.budget.ByteBudget;
 import org.offpay.gateway.budget.WorkClass;
+import org.offpay.gateway.peers.GatewayAdvice;
 import org.offpay.protocol.encoding.MalformedMessageException;
 import org.offpay.protocol.sync.DatagramToken;
 import org.offpay.protocol.sync.SyncRequest;
@@ -22,6 +23,8 @@ import org.offpay.protocol.sync.TokenKeys;
 final class DatagramResponder {
   private enum Handling {
     ACCEPTED,
+    /** Another gateway asks for this one's status. */
+    PROBE,
     /** Answered with a refusal, because the byte budget had no room. */
     REFUSED,
     /** Dropped: not of this protocol, under an unknown or revoked key, or not authentic. */
@@ -76,6 +79,12 @@ final class DatagramResponder {
     byte[] plaintext = token.decryptRequest(cipher, datagram);
     if (plaintext == null) {
       return Handling.UNDECRYPTABLE;
+    }
+    byte[] status =
+        GatewayAdvice.isProbe(plaintext) ? service.getAdvice().getEncodedStatus() : null;
+    if (status != null) {
+      sender.accept(token.encryptResponse(cipher, random, datagram, status));
+      return Handling.PROBE;
     }
     SyncRequest request;
     try {

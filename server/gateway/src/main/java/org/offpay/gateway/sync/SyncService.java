@@ -27,6 +27,7 @@ import org.offpay.gateway.http.ServerRequest;
 import org.offpay.gateway.http.UploadLatency;
 import org.offpay.gateway.packets.PacketPipeline;
 import org.offpay.gateway.packets.RequestVerifier;
+import org.offpay.gateway.peers.GatewayAdvice;
 import org.offpay.protocol.crypto.SignatureWithHint;
 import org.offpay.protocol.sync.DatagramToken;
 import org.offpay.protocol.sync.SyncHoldings;
@@ -49,6 +50,7 @@ public final class SyncService {
   private final PacketPipeline pipeline;
   private final RequestVerifier verifier;
   private final UploadLatency latency;
+  private final GatewayAdvice advice = new GatewayAdvice();
   private final SecureRandom random = new SecureRandom();
 
   /**
@@ -80,6 +82,10 @@ public final class SyncService {
     this.bank = bank;
     this.pipeline = pipeline;
     this.verifier = verifier;
+  }
+
+  public GatewayAdvice getAdvice() {
+    return advice;
   }
 
   OnlineKeys getKeys() {
@@ -217,7 +223,8 @@ public final class SyncService {
             section.status(),
             section.balance(),
             updates)
-        .withVersionOf(request);
+        .withVersionOf(request)
+        .withAvoidedGateways(advice.getAvoidedMask());
   }
 
   boolean lacksBankInfo(SyncRequest request) {
@@ -252,6 +259,7 @@ public final class SyncService {
           @Override
           public void handleResults(List<UploadResult> results, long retryAfterSeconds) {
             latency.recordUpload(startNanos, results);
+            advice.recordServiceTime(System.nanoTime() - startNanos);
             upload.complete(new Upload(results, retryAfterSeconds));
           }
 

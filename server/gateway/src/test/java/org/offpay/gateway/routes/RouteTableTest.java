@@ -60,7 +60,10 @@ class RouteTableTest {
     routes.addDocumentRoute(Runnable::run);
     List<String> mounted =
         new ArrayList<>(
-            List.of("POST " + PublicEndpoints.PACKETS_PATH, "POST " + PublicEndpoints.SYNC_PATH));
+            List.of(
+                "POST " + PublicEndpoints.PACKETS_PATH,
+                "POST " + PublicEndpoints.SYNC_PATH,
+                "GET " + PublicEndpoints.LIST_GATEWAYS.path()));
     routes.listRoutes().forEach(route -> mounted.add(route.toString()));
 
     List<String> documented = new ArrayList<>(List.of("GET " + PublicEndpoints.OPENAPI_PATH));

@@ -10,6 +10,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.util.List;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -31,7 +32,7 @@ class WebWalletRoutesTest {
   static void startServer() throws IOException {
     port =
         HttpListener.startPlain(
-                new Address("127.0.0.1", 0), WebWalletRoutes.createRoutes(), EVENT_LOOPS)
+                new Address("127.0.0.1", 0), WebWalletRoutes.createRoutes(List.of()), EVENT_LOOPS)
             .getPort();
   }
 
@@ -111,7 +112,10 @@ class WebWalletRoutesTest {
   @ParameterizedTest
   @ValueSource(strings = {"/", "/wallet"})
   void get_shortPath_redirectsToThePage(String path) throws Exception {
-    assertThat(fetchPath(path).headers().firstValue("Location")).hasValue("/wallet/");
+    String location = fetchPath(path).headers().firstValue("Location").orElseThrow();
+
+    assertThat(URI.create(path).resolve(location)).hasToString("/wallet/");
+    assertThat(URI.create("/prefix" + path).resolve(location)).hasToString("/prefix/wallet/");
   }
 
   @ParameterizedTest

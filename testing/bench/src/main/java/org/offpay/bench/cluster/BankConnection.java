@@ -16,6 +16,7 @@ import org.offpay.admin.ClusterAdmin;
 import org.offpay.admin.ClusterDirectory;
 import org.offpay.admin.GatewayClients;
 import org.offpay.api.wallet.BankInfo;
+import org.offpay.api.wallet.GatewayList;
 import org.offpay.bench.http.CachingTrustManager;
 import org.offpay.bench.http.ConnectionProfile;
 import org.offpay.bench.http.GatewayClient;
@@ -103,6 +104,16 @@ public final class BankConnection implements AutoCloseable {
   public GatewayClient createPublicClient(ConnectionProfile profile) {
     return new GatewayClient(
         topology.gateways().stream().map(Topology.Gateway::publicAddress).toList(),
+        new GatewayList(
+            topology.gateways().stream()
+                .map(
+                    gateway ->
+                        new GatewayList.Entry(
+                            gateway.id(),
+                            "https://" + gateway.publicAddress(),
+                            gateway.resolveZone(),
+                            false))
+                .toList()),
         phoneTls,
         profile);
   }

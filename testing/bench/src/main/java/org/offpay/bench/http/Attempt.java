@@ -4,6 +4,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import org.jspecify.annotations.Nullable;
 import org.offpay.bench.history.HistoryClock;
 import org.offpay.client.ApiCall;
+import org.offpay.protocol.upload.RefusalScope;
 
 /**
  * One request on one gateway, or an exchange of datagrams, which has no {@code response}.
@@ -20,7 +21,12 @@ public record Attempt(
     String failure) {
 
   /** The HTTP response to {@code call}; {@code retryAfterSeconds} is 0 if that header is absent. */
-  public record Response(ApiCall<?> call, int status, byte[] body, int retryAfterSeconds) {}
+  public record Response(
+      ApiCall<?> call,
+      int status,
+      byte[] body,
+      int retryAfterSeconds,
+      @Nullable RefusalScope scope) {}
 
   /** Returns whether the gateway lacked capacity or a shard, so that a retry may succeed. */
   boolean isRefused() {

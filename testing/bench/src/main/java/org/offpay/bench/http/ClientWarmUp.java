@@ -3,6 +3,7 @@ package org.offpay.bench.http;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.util.Objects.requireNonNull;
 
+import java.net.URI;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -18,7 +19,8 @@ import org.offpay.bench.workload.Workload;
 import org.offpay.bench.workload.WorkloadParser;
 import org.offpay.client.DatagramExchange;
 import org.offpay.client.DatagramExchange.Transmission;
-import org.offpay.client.DatagramRouter;
+import org.offpay.client.GatewayDirectory;
+import org.offpay.client.GatewaySelector;
 import org.offpay.client.PublicCalls;
 import org.offpay.crypto.NativeCryptoProvider;
 import org.offpay.protocol.PacketHeader;
@@ -31,6 +33,10 @@ import org.offpay.protocol.upload.UploadResult;
 
 /** Keeps the generator's own cold start out of the first seconds. No gateway sees a packet. */
 public final class ClientWarmUp {
+  private static final GatewayDirectory DIRECTORY =
+      new GatewayDirectory(
+          List.of(URI.create("https://a.invalid"), URI.create("https://b.invalid")));
+
   private static final String DRY_RUN_WORKLOAD =
       """
       {"payer_count": 1000, "phases": [{"duration_s": 12}], "allowance_issues_per_s": 0}
@@ -67,7 +73,7 @@ public final class ClientWarmUp {
       } else {
         SyncRequest sent = operation.createRequest(null, 0);
         Response response =
-            new Response(PublicCalls.synchronize(sent), HTTP_OK, createResponse(sent), 0);
+            new Response(PublicCalls.synchronize(sent), HTTP_OK, createResponse(sent), 0, null);
         operation.handleAttempt(new Attempt(0, 0, 0, 0, response, ""));
       }
     }
@@ -118,14 +124,7 @@ public final class ClientWarmUp {
     SyncRequest request = operation.createRequest(token, 1);
     DatagramExchange exchange =
         new DatagramExchange(
-            cipher,
-            random,
-            token,
-            request,
-            DatagramRouter.routePackets(request.packets(), 2, 0),
-            0,
-            2,
-            0);
+            cipher, random, token, request, 0, new GatewaySelector(DIRECTORY, 0, random), 0);
     Attempt attempt = new Attempt(0, 0, 0, 0, null, "");
     for (Transmission sent = exchange.pollTransmission(0);
         sent != null;

@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 import javax.crypto.Cipher;
 import org.offpay.bench.http.ConnectionPool.Target;
 import org.offpay.client.DatagramExchange;
-import org.offpay.client.DatagramRouter;
+import org.offpay.client.GatewaySelector;
 import org.offpay.crypto.NativeCryptoProvider;
 import org.offpay.protocol.sync.DatagramToken;
 import org.offpay.protocol.sync.SyncRequest;
@@ -22,7 +22,6 @@ final class DatagramLink {
   final Queue<DatagramToken> tokens;
 
   private final Cipher cipher = NativeCryptoProvider.INSTANCE.createAesGcmCipher();
-  private final int gatewayCount;
   private final List<DatagramPort> ports;
 
   DatagramLink(
@@ -31,7 +30,7 @@ final class DatagramLink {
       ConnectionProfile profile,
       Queue<DatagramToken> tokens) {
     this.tokens = tokens;
-    gatewayCount = targets.size();
+    int gatewayCount = targets.size();
     double lossFraction = profile.uplink().datagramLossFraction();
     ports =
         IntStream.range(0, profile.datagramFraction() > 0 ? gatewayCount * PORTS_PER_GATEWAY : 0)
@@ -43,16 +42,16 @@ final class DatagramLink {
             .toList();
   }
 
-  DatagramExchange createExchange(DatagramToken token, SyncRequest request, int firstGateway) {
+  DatagramExchange createExchange(
+      DatagramToken token, SyncRequest request, GatewaySelector selector) {
     return new DatagramExchange(
         cipher,
         ThreadLocalRandom.current(),
         token,
         request,
-        DatagramRouter.routePackets(request.packets(), gatewayCount, firstGateway),
         /* allowanceCount= */ 0,
-        gatewayCount,
-        firstGateway);
+        selector,
+        selector.selectFirst(System.nanoTime()));
   }
 
   /** Returns the same port for the same {@code gateway} and non-negative {@code phone}. */

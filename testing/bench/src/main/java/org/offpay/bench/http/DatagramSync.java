@@ -102,18 +102,20 @@ final class DatagramSync {
     if (received.length > datagramLength) {
       activity.recordOversizedAnswer();
     }
-    if (answeredDatagrams.add(answer.packetIndexes())) {
+    // A datagram that one gateway refused for itself is still to be delivered.
+    if (answer.response().retryAfterSeconds() == 0
+        && answeredDatagrams.add(answer.packetIndexes())) {
       answeredPacketCount += answer.packetIndexes().length;
       deliveryMicros = lastSendMicros;
     }
-    retryAfterSeconds = Math.max(retryAfterSeconds, answer.response().retryAfterSeconds());
+    retryAfterSeconds = Math.max(retryAfterSeconds, answer.retryAfterSeconds());
     listener.handleAnswer(answer, createAttempt(gateway, lastSendMicros));
     advanceExchange();
   }
 
   void handleClosedPort(int gateway) {
     if (!isStopped) {
-      exchange.markUnreachable(gateway);
+      exchange.markUnreachable(gateway, System.nanoTime());
       advanceExchange();
     }
   }

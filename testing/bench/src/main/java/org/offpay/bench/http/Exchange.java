@@ -1,7 +1,6 @@
 package org.offpay.bench.http;
 
 import static java.util.Objects.requireNonNull;
-import static org.offpay.bench.history.HistoryClock.MICROS_PER_MILLI;
 
 import io.netty.channel.EventLoop;
 import java.util.concurrent.TimeUnit;
@@ -12,10 +11,11 @@ import org.jspecify.annotations.Nullable;
 import org.offpay.bench.history.HistoryClock;
 import org.offpay.bench.http.Attempt.Response;
 import org.offpay.client.ApiCall;
-import org.offpay.client.RetrySchedule;
+import org.offpay.client.GatewayFailover;
+import org.offpay.protocol.upload.RefusalScope;
 
 /** An attempt over HTTPS in progress. It ends exactly once. Confined to one event loop. */
-final class Exchange {
+final class Exchange implements GatewayFailover.Attempt {
   /** Whether the connection is closed as soon as the request is written. */
   final boolean isHangup;
 
@@ -32,7 +32,7 @@ final class Exchange {
   /** Null until the exchange has a connection. */
   private @Nullable ApiCall<?> call;
 
-  private long progressMicros = startMicros;
+  private long progressNanos = System.nanoTime();
   private long sentMicros = HistoryClock.NEVER;
 
   Exchange(
@@ -60,7 +60,7 @@ final class Exchange {
 
   /** Builds the request, once a connection is ready for it. */
   ApiCall<?> createCall() {
-    progressMicros = HistoryClock.getMicros();
+    progressNanos = System.nanoTime();
     call = callFactory.get();
     return call;
   }
@@ -73,17 +73,24 @@ final class Exchange {
     sentMicros = HistoryClock.getMicros();
   }
 
-  /** Returns when this attempt will have been silent long enough for another to start beside it. */
-  long computeHedgeMicros(int attemptCount) {
-    long delayMillis =
-        call == null
-            ? RetrySchedule.computeHedgeDelayMillis(attemptCount)
-            : RetrySchedule.computeHedgeDelayMillis(call, attemptCount);
-    return progressMicros + delayMillis * MICROS_PER_MILLI;
+  @Override
+  public int getGatewayIndex() {
+    return gateway;
   }
 
-  void finishWithResponse(int status, byte[] body, int retryAfterSeconds) {
-    finish(new Response(requireNonNull(call), status, body, retryAfterSeconds), "");
+  @Override
+  public @Nullable ApiCall<?> getSentCall() {
+    return call;
+  }
+
+  @Override
+  public long getProgressNanos() {
+    return progressNanos;
+  }
+
+  void finishWithResponse(
+      int status, byte[] body, int retryAfterSeconds, @Nullable RefusalScope scope) {
+    finish(new Response(requireNonNull(call), status, body, retryAfterSeconds, scope), "");
   }
 
   void finish(@Nullable Response response, String failure) {

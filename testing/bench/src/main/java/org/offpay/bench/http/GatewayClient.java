@@ -9,6 +9,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.lang.management.ManagementFactory;
+import java.net.URI;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -18,8 +19,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.offpay.api.wallet.GatewayList;
 import org.offpay.bench.http.ConnectionPool.Target;
 import org.offpay.client.ApiCall;
+import org.offpay.client.GatewayDirectory;
 import org.offpay.cluster.config.Address;
 import org.offpay.protocol.sync.DatagramToken;
 
@@ -40,6 +43,18 @@ public final class GatewayClient implements AutoCloseable {
   private final Queue<DatagramToken> tokens = new ConcurrentLinkedQueue<>();
 
   public GatewayClient(List<Address> gateways, SslContext sslContext, ConnectionProfile profile) {
+    this(gateways, new GatewayList(List.of()), sslContext, profile);
+  }
+
+  /** Creates a client whose phones have stored {@code knownList} at an earlier synchronization. */
+  public GatewayClient(
+      List<Address> gateways,
+      GatewayList knownList,
+      SslContext sslContext,
+      ConnectionProfile profile) {
+    GatewayDirectory directory =
+        new GatewayDirectory(
+            gateways.stream().map(address -> URI.create("https://" + address)).toList(), knownList);
     int threadCount =
         Math.min(
             profile.isPersistent() ? PERSISTENT_THREAD_COUNT : HANDSHAKING_THREAD_COUNT,
@@ -69,6 +84,7 @@ public final class GatewayClient implements AutoCloseable {
                     new RetryLoop(
                         eventLoops.next(),
                         targets,
+                        directory,
                         profile,
                         activity,
                         tokens,

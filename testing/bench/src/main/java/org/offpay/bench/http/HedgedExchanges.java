@@ -1,17 +1,21 @@
 package org.offpay.bench.http;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.offpay.bench.history.HistoryClock;
+import org.offpay.api.ApiException;
+import org.offpay.api.wallet.GatewayList;
 import org.offpay.client.ApiCall;
+import org.offpay.client.GatewayFailover;
+import org.offpay.client.PublicCalls;
 
 /**
- * One round of attempts over HTTPS, as the shipped client's {@code HedgedCall} makes it: while all
- * are silent another starts beside them, and the first response ends the others. A refusal waits
- * for the attempts that another gateway may have admitted.
+ * Runs one round of the shipped client's {@link GatewayFailover} on an event loop. The first
+ * response ends the other attempts. A refusal waits for the attempts that another gateway may have
+ * admitted.
  */
 final class HedgedExchanges {
   /** Takes each attempt when it ends. */
@@ -24,23 +28,25 @@ final class HedgedExchanges {
     void handleLostAttempt(Attempt attempt, boolean hasFailed);
 
     /** Takes the first result, or else the first refusal or the last failure. */
-    void handleLastAttempt(Attempt attempt, int hedgeCount);
+    void handleLastAttempt(Attempt attempt);
   }
 
   private final PhoneSession phone;
   private final RetryLoop loop;
   private final RetriedRequest operation;
   private final Supplier<ApiCall<?>> callFactory;
-  private final Failover failover;
+  private final GatewayFailover failover;
   private final Listener listener;
   private final LoopTimer hedgeTimer;
   private final List<Exchange> running = new ArrayList<>(1);
-  private int attemptCount;
+  private final List<Exchange> probes = new ArrayList<>(0);
+  private boolean isHedged;
   private @Nullable Attempt refusal;
   private boolean isOver;
 
   HedgedExchanges(
       PhoneSession phone,
+      GatewayFailover failover,
       RetriedRequest operation,
       Supplier<ApiCall<?>> callFactory,
       Listener listener) {
@@ -48,28 +54,24 @@ final class HedgedExchanges {
     loop = phone.loop;
     this.operation = operation;
     this.callFactory = callFactory;
-    failover = phone.failover;
+    this.failover = failover;
     this.listener = listener;
     hedgeTimer = new LoopTimer(loop.eventLoop);
   }
 
   /** A slow or hung-up request gets no second attempt, which would replace what it tests. */
-  void startAttempt(int gateway, boolean isSlow) {
+  void startAttempt(boolean isSlow) {
+    int gateway = failover.selectGateway(System.nanoTime());
     Exchange exchange =
         new Exchange(
             loop.eventLoop, this::createCall, operation.isHangup(), gateway, this::handleAttempt);
     operation.handleSend(gateway);
     running.add(exchange);
-    attemptCount++;
-    if (loop.profile.isHedged()
-        && !isSlow
-        && !operation.isHangup()
-        && attemptCount < failover.getGatewayCount()) {
-      scheduleHedge(exchange.computeHedgeMicros(attemptCount));
-    }
+    isHedged = loop.profile.isHedged() && !isSlow && !operation.isHangup();
+    scheduleHedge();
     HttpConnection connection = phone.idleConnection;
     phone.idleConnection = null;
-    if (connection != null) {
+    if (connection != null && phone.idleGateway == gateway) {
       connection.sendFollowUp(exchange);
     } else {
       loop.getPool(gateway, phone.isUploader, isSlow).startExchange(exchange);
@@ -81,6 +83,7 @@ final class HedgedExchanges {
     isOver = true;
     hedgeTimer.cancel();
     List.copyOf(running).forEach(exchange -> exchange.abort("cancelled"));
+    List.copyOf(probes).forEach(probe -> probe.abort("cancelled"));
     if (refusal != null) {
       listener.handleLostAttempt(refusal, /* hasFailed= */ true);
     }
@@ -103,41 +106,82 @@ final class HedgedExchanges {
           && refusal == null
           && !exchange.isConnected()
           && running.stream().anyMatch(Exchange::isConnected)) {
-        attemptCount--;
+        failover.withdrawAttempt(exchange);
         exchange.abort("another attempt connected first");
-        scheduleHedge(HistoryClock.getMicros());
+        scheduleHedge();
       }
     }
   }
 
-  private void scheduleHedge(long hedgeMicros) {
-    hedgeTimer.schedule(
-        hedgeMicros - HistoryClock.getMicros(), TimeUnit.MICROSECONDS, this::hedgeIfSilent);
+  private void scheduleHedge() {
+    if (isHedged) {
+      long nowNanos = System.nanoTime();
+      long delayNanos =
+          Math.min(
+              failover.getHedgeDelayNanos(running, nowNanos),
+              failover.getProbeDelayNanos(running, nowNanos));
+      hedgeTimer.schedule(delayNanos, TimeUnit.NANOSECONDS, this::hedgeIfSilent);
+    }
   }
 
   private void hedgeIfSilent() {
-    long hedgeMicros =
-        running.stream()
-            .mapToLong(exchange -> exchange.computeHedgeMicros(attemptCount))
-            .max()
-            .orElseThrow();
-    if (hedgeMicros > HistoryClock.getMicros()) {
-      scheduleHedge(hedgeMicros);
-    } else {
-      startAttempt(failover.takeNextGateway(), /* isSlow= */ false);
+    long nowNanos = System.nanoTime();
+    if (failover.getHedgeDelayNanos(running, nowNanos) == 0) {
+      startAttempt(/* isSlow= */ false);
+      return;
     }
+    if (failover.getProbeDelayNanos(running, nowNanos) == 0) {
+      int gateway = failover.startProbe(nowNanos);
+      Exchange probe =
+          new Exchange(
+              loop.eventLoop,
+              PublicCalls::listGateways,
+              /* isHangup= */ false,
+              gateway,
+              this::handleProbe);
+      probes.add(probe);
+      loop.getPool(gateway, phone.isUploader, /* isSlow= */ false).startExchange(probe);
+    }
+    scheduleHedge();
+  }
+
+  private void handleProbe(Exchange probe, Attempt attempt) {
+    probes.remove(probe);
+    Attempt.Response response = attempt.response();
+    if (isOver || refusal != null || response == null) {
+      return;
+    }
+    try {
+      GatewayList list =
+          PublicCalls.listGateways().parseResponse(response.status(), response.body());
+      failover.recordProbe(attempt.gateway(), list, System.nanoTime());
+    } catch (IOException | ApiException refusedOrUnsupported) {
+      return;
+    }
+    runWithIdleConnection(probe, this::hedgeIfSilent);
+  }
+
+  /** Lets an attempt that {@code action} starts use the connection of {@code answered}. */
+  private void runWithIdleConnection(Exchange answered, Runnable action) {
+    phone.idleConnection = answered.reusableConnection;
+    phone.idleGateway = answered.getGatewayIndex();
+    action.run();
+    phone.idleConnection = null;
   }
 
   private void handleAttempt(Exchange exchange, Attempt attempt) {
     running.remove(exchange);
+    long nowNanos = System.nanoTime();
+    boolean hasFailed = !isOver || failover.getTimeoutNanos(exchange, 1, nowNanos) <= 0;
+    if (attempt.response() == null && hasFailed) {
+      failover.recordSilence(attempt.gateway(), nowNanos);
+    }
     if (isOver) {
-      listener.handleLostAttempt(attempt, attempt.endMicros() >= exchange.computeHedgeMicros(1));
+      listener.handleLostAttempt(attempt, hasFailed);
       return;
     }
     if (attempt.response() != null && !attempt.isRefused()) {
-      phone.idleConnection = exchange.reusableConnection;
-      finishRound(attempt);
-      phone.idleConnection = null;
+      runWithIdleConnection(exchange, () -> finishRound(attempt));
       return;
     }
     if (refusal == null && attempt.isRefused()) {
@@ -146,7 +190,7 @@ final class HedgedExchanges {
     } else if (refusal != null || !running.isEmpty()) {
       listener.handleLostAttempt(attempt, /* hasFailed= */ true);
     }
-    if (refusal != null && running.stream().noneMatch(Exchange::isConnected)) {
+    if (refusal != null && running.stream().noneMatch(this::expectsResponse)) {
       Attempt firstRefusal = refusal;
       refusal = null;
       finishRound(firstRefusal);
@@ -155,8 +199,12 @@ final class HedgedExchanges {
     }
   }
 
+  private boolean expectsResponse(Exchange exchange) {
+    return failover.isWorthAwaiting(exchange, System.nanoTime());
+  }
+
   private void finishRound(Attempt lastAttempt) {
     cancel();
-    listener.handleLastAttempt(lastAttempt, attemptCount - 1);
+    listener.handleLastAttempt(lastAttempt);
   }
 }

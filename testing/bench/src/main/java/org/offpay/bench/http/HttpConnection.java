@@ -16,6 +16,7 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.offpay.client.ApiCall;
+import org.offpay.protocol.upload.RefusalScope;
 
 /** One HTTP/1.1 connection, which carries one exchange at a time. */
 final class HttpConnection extends SimpleChannelInboundHandler<FullHttpResponse> {
@@ -92,7 +93,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpResponse>
     answered.finishWithResponse(
         response.status().code(),
         ByteBufUtil.getBytes(response.content()),
-        response.headers().getInt(HttpHeaderNames.RETRY_AFTER, 0));
+        response.headers().getInt(HttpHeaderNames.RETRY_AFTER, 0),
+        RefusalScope.findByHeader(response.headers().get(RefusalScope.HEADER)));
     if (exchange != null || isClosed) {
       return;
     }

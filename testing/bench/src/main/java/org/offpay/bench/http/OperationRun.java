@@ -1,13 +1,13 @@
 package org.offpay.bench.http;
 
-import static java.net.HttpURLConnection.HTTP_OK;
-
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.offpay.bench.http.Attempt.Response;
 import org.offpay.client.ApiCall;
 import org.offpay.client.DatagramExchange;
+import org.offpay.client.GatewayFailover;
 import org.offpay.client.PublicCalls;
 import org.offpay.client.RetrySchedule;
 import org.offpay.protocol.sync.DatagramToken;
@@ -28,7 +28,7 @@ final class OperationRun implements HedgedExchanges.Listener {
   private final RetryLoop loop;
   private final RetriedRequest operation;
   private final PhoneSession phone;
-  private final Failover failover;
+  private final GatewayFailover failover;
   private final LoopTimer retryTimer;
   private @Nullable HedgedExchanges https;
   private @Nullable DatagramSync datagrams;
@@ -38,7 +38,7 @@ final class OperationRun implements HedgedExchanges.Listener {
     this.phone = phone;
     this.operation = operation;
     loop = phone.loop;
-    failover = phone.failover;
+    failover = new GatewayFailover(phone.selector, ThreadLocalRandom.current());
     retryTimer = new LoopTimer(loop.eventLoop);
   }
 
@@ -59,29 +59,44 @@ final class OperationRun implements HedgedExchanges.Listener {
   }
 
   @Override
-  public void handleLastAttempt(Attempt attempt, int hedgeCount) {
+  public void handleLastAttempt(Attempt attempt) {
     https = null;
     Response response = attempt.response();
     if (response != null && !attempt.isRefused()) {
       stopDatagrams();
-      failover.setGateway(attempt.gateway());
+      phone.selector.recordAnswer(attempt.gateway());
     }
-    SyncResponse answer = missingTokenCount > 0 ? SyncOperation.parseResponse(attempt) : null;
+    SyncResponse answer =
+        operation instanceof SyncOperation ? SyncOperation.parseResponse(attempt) : null;
+    long nowNanos = System.nanoTime();
+    int waitSeconds = 0;
     if (answer != null) {
       storeTokens(answer.tokens());
+      waitSeconds = phone.selector.recordResponse(attempt.gateway(), answer, nowNanos);
     }
-    if (finishOrContinue(attempt, operation.handleAttempt(attempt))) {
+    if (!finishOrContinue(attempt, operation.handleAttempt(attempt))) {
+      return;
+    }
+    if (answer != null) {
       scheduleRetry(
-          response == null
-              ? failover.drawDelayMillis(RetrySchedule.NO_RESPONSE, 0, hedgeCount)
-              : failover.drawDelayMillis(
-                  response.status(), findRetryAfterSeconds(attempt, response), hedgeCount));
+          failover.finishAnsweredRound(
+              attempt.gateway(), waitSeconds, answer.retryAfterSeconds() > 0, nowNanos));
+    } else if (response == null) {
+      scheduleRetry(
+          failover.finishRound(attempt.gateway(), RetrySchedule.NO_RESPONSE, 0, null, nowNanos));
+    } else {
+      scheduleRetry(
+          failover.finishRound(
+              attempt.gateway(),
+              response.status(),
+              TimeUnit.SECONDS.toMillis(response.retryAfterSeconds()),
+              response.scope(),
+              nowNanos));
     }
   }
 
   /** A retry is never slow, or a request that outlasts the gateway's timeout would never end. */
   private void scheduleRetry(long delayMillis) {
-    failover.takeNextGateway();
     if (delayMillis == 0) {
       retryTimer.schedule(0, TimeUnit.MILLISECONDS, () -> startHttps(/* isSlow= */ false));
       return;
@@ -106,7 +121,7 @@ final class OperationRun implements HedgedExchanges.Listener {
         sync.createRequest(token, Math.min(missingTokenCount + 1, SyncRequest.MAX_TOKEN_COUNT));
 
     missingTokenCount = request.tokenCount();
-    DatagramExchange exchange = loop.link.createExchange(token, request, failover.getGateway());
+    DatagramExchange exchange = loop.link.createExchange(token, request, phone.selector);
     datagrams =
         new DatagramSync(
             loop.eventLoop,
@@ -124,8 +139,8 @@ final class OperationRun implements HedgedExchanges.Listener {
   }
 
   private void startHttps(boolean isSlow) {
-    https = new HedgedExchanges(phone, operation, this::createCall, this);
-    https.startAttempt(failover.getGateway(), isSlow);
+    https = new HedgedExchanges(phone, failover, operation, this::createCall, this);
+    https.startAttempt(isSlow);
   }
 
   private ApiCall<?> createCall() {
@@ -144,12 +159,6 @@ final class OperationRun implements HedgedExchanges.Listener {
       return false;
     }
     return !isComplete;
-  }
-
-  private int findRetryAfterSeconds(Attempt attempt, Response response) {
-    SyncResponse answer =
-        operation instanceof SyncOperation ? SyncOperation.parseResponse(attempt) : null;
-    return answer == null ? response.retryAfterSeconds() : answer.retryAfterSeconds();
   }
 
   private void storeTokens(List<DatagramToken> tokens) {
@@ -197,7 +206,6 @@ final class OperationRun implements HedgedExchanges.Listener {
         loop.activity.recordAttempt(attempt, /* isComplete= */ false);
       }
       isSectionRefused |= response.refusal() != null;
-      failover.setGateway(attempt.gateway());
       storeTokens(answer.newTokens());
       loop.activity.recordDatagramResults(
           sync.handleAnswer(answer, attempt), response.balance() == null ? 0 : 1);
@@ -212,7 +220,9 @@ final class OperationRun implements HedgedExchanges.Listener {
       if (retryAfterSeconds == 0 && (!attempt.isSent() || isSectionRefused)) {
         startFallback();
       } else {
-        scheduleRetry(failover.drawDelayMillis(HTTP_OK, retryAfterSeconds, 0));
+        scheduleRetry(
+            failover.finishAnsweredRound(
+                attempt.gateway(), retryAfterSeconds, retryAfterSeconds > 0, System.nanoTime()));
       }
     }
   }

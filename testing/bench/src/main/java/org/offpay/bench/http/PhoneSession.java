@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.offpay.bench.http.GatewayClient.Reply;
 import org.offpay.client.ApiCall;
+import org.offpay.client.GatewaySelector;
 import org.offpay.client.SyncHandler;
 
 /**
@@ -16,7 +17,7 @@ import org.offpay.client.SyncHandler;
  */
 public final class PhoneSession {
   final RetryLoop loop;
-  final Failover failover;
+  final GatewaySelector selector;
   final boolean usesDatagrams;
   final boolean isSlow;
 
@@ -26,12 +27,14 @@ public final class PhoneSession {
   /** Set only while the answer that came on it is being handled. Confined to the event loop. */
   @Nullable HttpConnection idleConnection;
 
+  int idleGateway;
+
   private final @Nullable UploadOperation upload;
 
   PhoneSession(RetryLoop loop, @Nullable UploadOperation upload) {
     this.loop = loop;
     this.upload = upload;
-    failover = loop.createFailover();
+    selector = loop.createSelector();
     isUploader = upload != null;
     isSlow = upload != null && upload.isSlow();
     usesDatagrams =
@@ -71,11 +74,7 @@ public final class PhoneSession {
 
   private void submit(RetriedRequest operation) {
     loop.activity.recordStart();
-    Runnable start =
-        () -> {
-          failover.resetDelays();
-          new OperationRun(this, operation).startSynchronization(isSlow);
-        };
+    Runnable start = () -> new OperationRun(this, operation).startSynchronization(isSlow);
     if (loop.eventLoop.inEventLoop() && idleConnection != null) {
       start.run();
     } else {

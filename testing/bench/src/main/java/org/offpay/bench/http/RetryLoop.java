@@ -4,11 +4,14 @@ import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.Random;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.offpay.bench.http.ConnectionPool.Target;
 import org.offpay.bench.plan.WeightedSampler;
+import org.offpay.client.GatewayDirectory;
+import org.offpay.client.GatewaySelector;
 import org.offpay.protocol.sync.DatagramToken;
 
 /** Runs operations on one event loop, and holds its connections and sockets. */
@@ -20,6 +23,7 @@ final class RetryLoop {
   final GatewayActivity activity;
   final DatagramLink link;
   private final List<Target> targets;
+  private final GatewayDirectory directory;
   private final AbandonedConnections abandoned;
   private final WeightedSampler gatewaySampler;
 
@@ -31,6 +35,7 @@ final class RetryLoop {
   RetryLoop(
       EventLoop eventLoop,
       List<Target> targets,
+      GatewayDirectory directory,
       ConnectionProfile profile,
       GatewayActivity activity,
       Queue<DatagramToken> tokens,
@@ -38,6 +43,7 @@ final class RetryLoop {
       int maxAbandonedCount) {
     this.eventLoop = eventLoop;
     this.targets = targets;
+    this.directory = directory;
     this.profile = profile;
     this.activity = activity;
     link = new DatagramLink(eventLoop, targets, profile, tokens);
@@ -59,8 +65,10 @@ final class RetryLoop {
   }
 
   /** Thread-safe. */
-  Failover createFailover() {
-    return new Failover(targets.size(), gatewaySampler.drawIndex(ThreadLocalRandom.current()));
+  GatewaySelector createSelector() {
+    ThreadLocalRandom random = ThreadLocalRandom.current();
+    return new GatewaySelector(
+        directory, gatewaySampler.drawIndex(random), new Random(random.nextLong()));
   }
 
   void repeatOperation(RetriedRequest operation) {

@@ -87,6 +87,7 @@ record EndpointExamples(
     VersionedPolicy policy = cluster.callBank(BankCalls.getPolicy());
     return switch (endpoint.operationId()) {
       case "getKeys" -> PublicCalls.getKeys();
+      case "listGateways" -> PublicCalls.listGateways();
       case "getDenyList" -> PublicCalls.getDenyList(1);
       case "enrol" ->
           PublicCalls.enrolWallet(

@@ -151,7 +151,13 @@ class EveryEndpointTest {
     assertThat(isPublicById.keySet())
         .filteredOn(isPublicById::get)
         .containsExactlyInAnyOrder(
-            "uploadPackets", "synchronize", "getKeys", "getDenyList", "enrol", "fileClaim");
+            "uploadPackets",
+            "synchronize",
+            "getKeys",
+            "listGateways",
+            "getDenyList",
+            "enrol",
+            "fileClaim");
     isPublicById.remove("uploadPackets");
     // SyncMessageTest checks its signed section.
     isPublicById.remove("synchronize");

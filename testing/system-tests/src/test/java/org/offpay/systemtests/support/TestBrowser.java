@@ -85,6 +85,9 @@ public final class TestBrowser
                     .setArgs(
                         List.of(
                             "--disable-gpu",
+                            // A gateway's own address has a certificate of the test cluster's
+                            // authority.
+                            "--ignore-certificate-errors",
                             "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE localhost, EXCLUDE 127.*")));
   }
 
