@@ -46,9 +46,6 @@ import org.offpay.wallet.WalletException;
  * is open. From then on, every channel carries that same reply.
  */
 final class Purchase {
-  /** Within this time, a purchase from the same seller repeats an unacknowledged payment. */
-  static final Duration RESUMPTION_PERIOD = Duration.ofHours(1);
-
   /** A false seller learns each code first, and can retry unseen. This bounds its guesses. */
   static final int MAX_COMPARISON_COUNT = 10;
 
@@ -161,7 +158,7 @@ final class Purchase {
   }
 
   private void resumeInterruptedPayment() {
-    for (UnacknowledgedReply earlier : wallet.listUnacknowledgedReplies(RESUMPTION_PERIOD)) {
+    for (UnacknowledgedReply earlier : wallet.listUnacknowledgedReplies(Radio.RESUMPTION_PERIOD)) {
       if (getSellerId(earlier.payeeKey()).equals(seller)) {
         repeatReply(earlier.reply());
       }

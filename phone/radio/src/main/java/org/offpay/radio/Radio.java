@@ -28,6 +28,9 @@ public final class Radio implements AutoCloseable {
   /** How long a purchase looks for its seller, and then for her acknowledgement. */
   public static final Duration DEFAULT_PURCHASE_TIMEOUT = Duration.ofSeconds(30);
 
+  /** Within this time, a purchase from the same seller repeats an unacknowledged payment. */
+  public static final Duration RESUMPTION_PERIOD = Duration.ofHours(1);
+
   private final RadioScheduler scheduler;
   private final RadioPort port;
   private final RadioContext context;

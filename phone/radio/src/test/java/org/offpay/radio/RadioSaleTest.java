@@ -108,7 +108,7 @@ class RadioSaleTest {
   @Test
   void purchase_unacknowledgedPaymentIsOverAnHourOld_paysAgain() {
     buyer.wallet.payRequest(seller.wallet.requestPayment(PRICE));
-    air.advanceTime(Purchase.RESUMPTION_PERIOD.toMillis() + 1);
+    air.advanceTime(Radio.RESUMPTION_PERIOD.toMillis() + 1);
 
     Buyer purchase = buyer.startPurchase(seller, seller.startSelling(Discovery.STALL_CODE));
 

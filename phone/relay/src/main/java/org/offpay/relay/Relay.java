@@ -4,7 +4,9 @@ import static java.util.stream.Collectors.toList;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -157,6 +159,19 @@ public final class Relay {
     return readState(() -> state.getVerdicts().listRows(row -> true)).stream()
         .map(row -> row.stored().verdict())
         .collect(toList());
+  }
+
+  /** Returns what a QR code or a file passes on: the first packets and the latest verdicts. */
+  public RelayBundle createBundle() {
+    List<byte[]> packets = listPackets();
+    List<Verdict> verdicts = new ArrayList<>(listVerdicts());
+    Collections.reverse(verdicts);
+    BankKeys keys = getBankKeys();
+    return new RelayBundle(
+        packets.subList(0, Math.min(packets.size(), RelayBundle.MAX_ITEM_COUNT)),
+        verdicts.subList(0, Math.min(verdicts.size(), RelayBundle.MAX_ITEM_COUNT)),
+        keys.getCertificates(),
+        keys.getRevocations());
   }
 
   public int getPacketCount() {

@@ -6,6 +6,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.offpay.protocol.peer.PeerText;
 import org.offpay.protocol.peer.RelayBundle;
+import org.offpay.sdk.QrBundles;
+import org.offpay.sdk.QrEncoder;
 import picocli.CommandLine.Option;
 
 /** The {@code --qr} option: a message as a QR code that a phone scans from the terminal. */

@@ -4,13 +4,9 @@ import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import org.offpay.api.ApiJson;
 import org.offpay.cluster.config.Address;
-import org.offpay.protocol.Verdict;
-import org.offpay.protocol.keys.BankKeys;
 import org.offpay.protocol.peer.PeerText;
 import org.offpay.protocol.peer.RelayBundle;
 import org.offpay.relay.Contact;
@@ -173,16 +169,9 @@ final class RelayCommand {
     @Override
     void runCommand(WalletDirectory directory) throws IOException {
       Relay relay = directory.openWithRelaySnapshot().updateRelay();
-      BankKeys keys = relay.getBankKeys();
-      // The relay lists the least relevant and oldest first.
-      List<Verdict> verdicts = new ArrayList<>(relay.listVerdicts());
-      Collections.reverse(verdicts);
-      RelayBundle bundle =
-          new RelayBundle(
-              limitItems(relay.listPackets()),
-              limitItems(verdicts),
-              keys.getCertificates(),
-              keys.getRevocations());
+      RelayBundle bundle = relay.createBundle();
+      reportOmissions(relay.getPacketCount());
+      reportOmissions(relay.listVerdicts().size());
 
       record Result(int packetCount, int verdictCount, String message) {}
       String message = PeerText.formatMessage(bundle);
@@ -191,17 +180,15 @@ final class RelayCommand {
           qr.renderBundle(bundle));
     }
 
-    private <T> List<T> limitItems(List<T> items) {
-      if (items.size() <= RelayBundle.MAX_ITEM_COUNT) {
-        return items;
+    private void reportOmissions(int itemCount) {
+      if (itemCount > RelayBundle.MAX_ITEM_COUNT) {
+        printNotice(
+            "Exporting "
+                + RelayBundle.MAX_ITEM_COUNT
+                + " of "
+                + itemCount
+                + " items; 'listen' and 'connect' have no such limit.");
       }
-      printNotice(
-          "Exporting "
-              + RelayBundle.MAX_ITEM_COUNT
-              + " of "
-              + items.size()
-              + " items; 'listen' and 'connect' have no such limit.");
-      return items.subList(0, RelayBundle.MAX_ITEM_COUNT);
     }
   }
 

@@ -1,4 +1,6 @@
-package org.offpay.cli.wallet;
+package org.offpay.sdk;
+
+import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -13,7 +15,7 @@ import org.offpay.protocol.keys.RestoreEpoch;
 import org.offpay.protocol.peer.RelayBundle;
 
 /** Divides a relay bundle into parts whose QR codes are no denser than that of a payment. */
-final class QrBundles {
+public final class QrBundles {
   /** The length of a payment reply. */
   static final int MAX_PART_BYTES = 764;
 
@@ -24,7 +26,7 @@ final class QrBundles {
   private QrBundles() {}
 
   /** Returns parts that can each be verified alone, so they may be scanned in any order. */
-  static List<RelayBundle> splitBundle(RelayBundle bundle) {
+  public static List<RelayBundle> splitBundle(RelayBundle bundle) {
     if (bundle.encode().length <= MAX_PART_BYTES) {
       return List.of(bundle);
     }
@@ -52,18 +54,18 @@ final class QrBundles {
             .filter(RestoreEpoch::isEpochStatement)
             .sorted(Comparator.comparingInt(KeyCertificate::keyId).reversed())
             .limit(1)
-            .toList();
+            .collect(toList());
     List<KeyRevocation> revocations =
         bundle.revocations().stream()
             .filter(revocation -> revocation.purpose() == KeyPurpose.SIGNING)
             .sorted(Comparator.comparingInt(KeyRevocation::keyId).reversed())
             .limit(REVOCATIONS_PER_PACKET_PART)
-            .toList();
+            .collect(toList());
     int statementBytes = new RelayBundle(List.of(), List.of(), epochs, revocations).encode().length;
     int packetsPerPart = (MAX_PART_BYTES - statementBytes) / PacketHeader.PACKET_LENGTH;
     return splitList(bundle.packets(), packetsPerPart).stream()
         .map(chunk -> new RelayBundle(chunk, List.of(), epochs, revocations))
-        .toList();
+        .collect(toList());
   }
 
   private static List<KeyCertificate> selectSigningKeys(
@@ -71,12 +73,13 @@ final class QrBundles {
     return bundle.certificates().stream()
         .filter(key -> key.purpose() == KeyPurpose.SIGNING)
         .filter(key -> verdicts.stream().anyMatch(verdict -> verdict.signingKeyId() == key.keyId()))
-        .toList();
+        .collect(toList());
   }
 
   private static <T> List<List<T>> splitList(List<T> items, int chunkSize) {
-    return IntStream.iterate(0, start -> start < items.size(), start -> start + chunkSize)
+    return IntStream.range(0, (items.size() + chunkSize - 1) / chunkSize)
+        .map(index -> index * chunkSize)
         .mapToObj(start -> items.subList(start, Math.min(start + chunkSize, items.size())))
-        .toList();
+        .collect(toList());
   }
 }

@@ -1,4 +1,4 @@
-package org.offpay.cli.wallet;
+package org.offpay.sdk;
 
 import com.google.zxing.BarcodeFormat;
 import com.google.zxing.EncodeHintType;
@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
  * Encodes QR codes that ZXing can scan. Its detector fails on about 5% of noise-free dense codes,
  * and another mask pattern avoids that.
  */
-final class QrEncoder {
+public final class QrEncoder {
   /** The detector samples pixel rows, so its result depends on the image's scale. */
   private static final List<Integer> MODULE_SIZES_PIXELS = List.of(2, 3, 4);
 
@@ -27,7 +27,7 @@ final class QrEncoder {
    * Returns the modules, with the quiet zone, under the first mask pattern that decodes to {@code
    * text}. If none does, it uses the standard's choice, which another scanner may still read.
    */
-  static BitMatrix encodeText(String text) {
+  public static BitMatrix encodeText(String text) {
     return IntStream.range(0, QRCode.NUM_MASK_PATTERNS)
         .mapToObj(mask -> encodeWithHints(text, Map.of(EncodeHintType.QR_MASK_PATTERN, mask)))
         .filter(

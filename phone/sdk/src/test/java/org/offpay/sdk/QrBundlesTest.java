@@ -1,4 +1,4 @@
-package org.offpay.cli.wallet;
+package org.offpay.sdk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
