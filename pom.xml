@@ -463,5 +463,15 @@
         </plugins>
       </build>
     </profile>
+    <profile>
+      <!-- Adds the Android app, whose tools are 500 MB. It runs the tests of that module only. -->
+      <id>android</id>
+      <modules>
+        <module>phone/android-app</module>
+      </modules>
+      <properties>
+        <skipTests>true</skipTests>
+      </properties>
+    </profile>
   </profiles>
 </project>

@@ -1,0 +1,2 @@
+/** The radio's adapter for Android. */
+package org.offpay.app.bluetooth;

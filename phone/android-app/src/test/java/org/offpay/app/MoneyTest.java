@@ -1,0 +1,79 @@
+package org.offpay.app;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.robolectric.Shadows.shadowOf;
+
+import android.app.job.JobInfo;
+import android.app.job.JobScheduler;
+import java.io.IOException;
+import org.junit.Test;
+import org.robolectric.Robolectric;
+
+public class MoneyTest extends AppTest {
+  @Test
+  public void load_withAndWithoutSignalThenUnload_movesEachAmountOnce() throws IOException {
+    startApp("Maya", 40_00);
+    app.tapLabel("Load money").expectTexts("€20.00", "Usable until").checkScreen("money");
+    app.tapLabel("Load money")
+        .typeAmount("21")
+        .tapLabel("Load")
+        .expectTexts("balance is too low")
+        .tapLabel("OK");
+
+    loseSignal();
+    app.tapLabel("Load money")
+        .typeAmount("5")
+        .tapLabel("Load")
+        .expectTexts("did not answer")
+        .tapLabel("OK");
+    regainSignal();
+    app.tapLabel("Load money")
+        .typeAmount("5")
+        .tapLabel("Load")
+        .expectTexts("Loaded €5.00")
+        .tapLabel("OK");
+
+    app.expectTexts("€25.00").tapLabel("Bank balance").expectTexts("is €15.00").tapLabel("OK");
+    app.tapLabel("Unload")
+        .checkScreen("unload")
+        .tapLabel("Unload all")
+        .expectTexts("Unloaded €25.00");
+    assertThat(readBalance(getSession().phone)).isEqualTo(40_00);
+  }
+
+  @Test
+  public void syncJob_processWasEnded_settlesWithoutAScreen() throws IOException {
+    startApp("Rosa", 0);
+    OtherPhone buyer = createOtherPhone("Maya", 10_00);
+    loseSignal();
+    getSession().phone.acceptPayment(buyer.wallet.payRequest(getWallet().requestPayment(2_50)));
+    app.controller.close();
+    application.onTerminate();
+    regainSignal();
+    assertThat(application.getSystemService(JobScheduler.class).getAllPendingJobs())
+        .singleElement()
+        .matches(JobInfo::isPersisted);
+
+    SyncJob job = Robolectric.setupService(SyncJob.class);
+    job.onStartJob(null);
+
+    AppDriver.waitUntil(() -> "the job's end", shadowOf(job)::getIsJobFinished);
+    AppDriver.waitUntil(
+        () -> "the receipt", () -> getWallet().getSummary().received().settled() == 2_50);
+  }
+
+  @Test
+  public void relayService_relayingIsTurnedOff_stopsAndIsSilent() throws IOException {
+    startApp("Rosa", 0);
+    RelayService service =
+        Robolectric.buildService(RelayService.class).create().startCommand(0, 1).get();
+    assertThat(shadowOf(service).getLastForegroundNotification()).isNotNull();
+    AppDriver.waitUntil(() -> "an advertisement", () -> bluetooth.countAdvertisers() == 1);
+
+    app.tapLabel("More").tapLabel("Carry payments").expectTexts("Off");
+
+    AppDriver.waitUntil(() -> "silence", () -> bluetooth.countAdvertisers() == 0);
+    service.onStartCommand(null, 0, 2);
+    AppDriver.waitUntil(() -> "the service's end", shadowOf(service)::isStoppedBySelf);
+  }
+}
