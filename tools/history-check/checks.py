@@ -69,15 +69,21 @@ def check_settlement_time(model: LedgerModel) -> Iterator[str]:
                 yield f"the verdict took {upload.end_us - upload.start_us} us: {upload}"
 
 
-def list_hangups(history: History, payment_id: str) -> list[Delivery]:
-    copies = history.intact_copies[payment_id]
-    return [Delivery(copy.gateway, copy.end_us) for copy in copies if copy.outcome is None]
+def list_hangups(model: LedgerModel, payment_id: str) -> list[Delivery]:
+    """Omits those that arrived while their gateway was refusing packets."""
+    is_exempted = Exemption.UNSEEN_REFUSAL in model.conditions.exemptions
+    return [
+        Delivery(copy.gateway, copy.end_us)
+        for copy in model.history.intact_copies[payment_id]
+        if copy.outcome is None
+        and not (is_exempted and model.history.was_refusing(copy.gateway, copy.end_us))
+    ]
 
 
-def list_spooled_copies(history: History, payment_id: str) -> list[Delivery]:
+def list_spooled_copies(model: LedgerModel, payment_id: str) -> list[Delivery]:
     return [
         Delivery(copy.gateway, copy.end_us, True, copy.has_second_copy)
-        for copy in history.spooled_copies.get(payment_id, [])
+        for copy in model.history.spooled_copies.get(payment_id, [])
     ]
 
 
@@ -100,12 +106,12 @@ def check_spools(model: LedgerModel) -> Iterator[str]:
 
 
 def check_deliveries(
-    model: LedgerModel, list_copies: Callable[[History, str], list[Delivery]]
+    model: LedgerModel, list_copies: Callable[[LedgerModel, str], list[Delivery]]
 ) -> Iterator[str]:
     """Reads reflect a payment 30 s after a gateway took it, and a timely one does not expire."""
     deadlines_us = {}
     for payment, outcome, first_sent_us, first_verdict_us in model.history.decisions:
-        copies = list_copies(model.history, payment.payment_id)
+        copies = list_copies(model, payment.payment_id)
         if outcome == "settled" and first_verdict_us - first_sent_us > SETTLEMENT_TIMEOUT_US:
             deadline_us = model.compute_decision_deadline(payment.payment_id, copies)
             if deadline_us < first_verdict_us:
@@ -146,7 +152,7 @@ def check_decision_times(model: LedgerModel) -> Iterator[str]:
             yield from check_expiry(model, payment, list_accepted_copies(history, payment_id))
         elif decided_us - first_sent_us > SETTLEMENT_TIMEOUT_US:
             copies = list_accepted_copies(history, payment_id)
-            copies += list_spooled_copies(history, payment_id)
+            copies += list_spooled_copies(model, payment_id)
             if decided_us > model.compute_decision_deadline(payment_id, copies):
                 delay_us = decided_us - min(copy.time_us for copy in copies)
                 yield f"{payment} was decided {delay_us} us after its delivery: {copies}"

@@ -39,6 +39,7 @@ class Exemption(Enum):
     EXPIRY_LAG = "expiry_lag"
     MARGIN_EXCEEDED = "margin_exceeded"
     REFUSAL = "refusal"
+    UNSEEN_REFUSAL = "unseen_refusal"
     OLD_RELEASE = "old_release"
 
 

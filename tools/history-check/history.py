@@ -7,6 +7,8 @@ from dataclasses import dataclass
 from functools import cached_property
 from typing import Any, NamedTuple, get_origin
 
+from conditions import SECOND_US
+
 VALID_DATAGRAM_KINDS = ("intact", "unpadded")
 
 
@@ -119,6 +121,14 @@ class Datagram(NamedTuple):
     answer_nonce: str
 
 
+class Refusal(NamedTuple):
+    """A client saw gateway refuse packets, in an attempt that overlapped this interval."""
+
+    gateway: int
+    start_us: int
+    end_us: int
+
+
 RECORD_TYPES: dict[str, Any] = {
     "deposit": Deposit,
     "allowance": Allowance,
@@ -131,6 +141,7 @@ RECORD_TYPES: dict[str, Any] = {
     "write": Write,
     "sync": Sync,
     "datagram": Datagram,
+    "refusal": Refusal,
 }
 
 
@@ -156,6 +167,7 @@ class History:
     writes: list[Write]
     syncs: list[Sync]
     datagrams: list[Datagram]
+    refusals: list[Refusal]
 
     @cached_property
     def payments_by_id(self) -> dict[str, Payment]:
@@ -177,6 +189,20 @@ class History:
             )
             for writes in self.write_repetitions.values()
         ]
+
+    @cached_property
+    def refusals_by_gateway(self) -> dict[int, list[Refusal]]:
+        refusals = defaultdict(list)
+        for refusal in self.refusals:
+            refusals[refusal.gateway].append(refusal)
+        return dict(refusals)
+
+    def was_refusing(self, gateway: int, sent_us: int) -> bool:
+        """Whether gateway refused packets from 1 s before sent_us until 2 s after it."""
+        return any(
+            refusal.start_us <= sent_us + 2 * SECOND_US and refusal.end_us > sent_us - SECOND_US
+            for refusal in self.refusals_by_gateway.get(gateway, [])
+        )
 
     @cached_property
     def spooled_copies(self) -> dict[str, list[Pending]]:

@@ -286,6 +286,18 @@ class ChecksTest(unittest.TestCase):
             self.conditions = Conditions((create_fault("gateway-0", action, start_s, start_s + 2),))
             self.assert_violations("P2 hang-ups")
 
+    def test_p2_hangup_may_be_late_only_while_its_own_gateway_refuses(self) -> None:
+        self.drop_hangup()
+        sent_us = next(r["end_us"] for r in self.records if r.get("outcome", "") is None)
+        refusal = {"type": "refusal", "gateway": 0, "start_us": sent_us, "end_us": sent_us + 1}
+        self.records.append(refusal)
+        self.assert_exempted(Exemption.UNSEEN_REFUSAL)
+        refusal["gateway"] = 1
+        self.assert_violations("P2 hang-ups")
+        for offset_us in -1_000_001, 2_000_001:
+            refusal.update(gateway=0, start_us=sent_us + offset_us, end_us=sent_us + offset_us + 1)
+            self.assert_violations("P2 hang-ups")
+
     def test_p3_receipt_and_rejection_fails(self) -> None:
         self.add_upload("first", "expired", 5)
         self.assert_violations("P3 stable outcomes")

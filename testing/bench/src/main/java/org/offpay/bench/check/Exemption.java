@@ -7,6 +7,9 @@ package org.offpay.bench.check;
 public enum Exemption {
   /** No gateway had accepted it yet. No order of work settles a load above the capacity in time. */
   REFUSAL,
+  /** An attempt got no response, while its gateway was refusing other packets. */
+  UNSEEN_REFUSAL,
+
   /** One of its shards had no majority, or no gateway ran. */
   OUTAGE,
   /** The gateway that had accepted it was down or cut off. */

@@ -84,8 +84,8 @@ public final class LedgerModel {
   boolean mustSettleUnanswered(int payment) {
     return results.isUnanswered(payment)
         && payments.getKind(payment) == PaymentKind.VALID
-        && isDeliveredBeforeDeadline(payment)
-        && !isCutOffForMargin(payment);
+        && ((isDeliveredBeforeDeadline(payment) && !isCutOffForMargin(payment))
+            || (results.isKeptIfRefused(payment) && !history.plan().isExpiringPayment(payment)));
   }
 
   /** Returns the time in a payment's receipt, also one newer than this model, or NEVER. */

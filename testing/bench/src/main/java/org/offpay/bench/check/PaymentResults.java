@@ -3,6 +3,7 @@ package org.offpay.bench.check;
 import static org.offpay.bench.history.HistoryClock.NEVER;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -25,6 +26,9 @@ public final class PaymentResults {
   private final long[] firstAwaitedDeliveryMicros;
   private final long[] firstVerdictMicros;
   private final byte[] outcomeCodes;
+  private final Map<Integer, Long> unseenRefusalMicrosByPayment = new HashMap<>();
+  private final BitSet overflowedPayments = new BitSet();
+  private final BitSet awaitedPayments = new BitSet();
   private final Map<Integer, Long> firstPendingMicrosByPayment = new HashMap<>();
   private final Map<Integer, Long> submissionMicrosByPayment = new HashMap<>();
 
@@ -108,6 +112,23 @@ public final class PaymentResults {
     return firstAwaitedDeliveryMicros[payment];
   }
 
+  /** Returns the first attempt without a response that its gateway may have refused. */
+  long getFirstUnseenRefusalMicros(int payment) {
+    return unseenRefusalMicrosByPayment.getOrDefault(payment, NEVER);
+  }
+
+  /**
+   * Returns the arrival of the verdict if a client that may have missed a refusal waited for it.
+   */
+  long getAwaitedEndMicros(int payment, long decisionMicros) {
+    return awaitedPayments.get(payment) ? firstVerdictMicros[payment] : decisionMicros;
+  }
+
+  /** Returns whether a gateway has kept the payment even if it has refused it. */
+  boolean isKeptIfRefused(int payment) {
+    return overflowedPayments.get(payment);
+  }
+
   long getFirstVerdictMicros(int payment) {
     return firstVerdictMicros[payment];
   }
@@ -124,6 +145,16 @@ public final class PaymentResults {
     keepMinimum(firstSendMicros, payment, log.getStartMicros(request));
     for (UploadLog.Acceptance acceptance : log.listAcceptances(request, upload)) {
       addAcceptance(payment, acceptance.gateway(), acceptance.micros());
+    }
+    for (UploadLog.Acceptance attempt : log.listUnseenRefusals(request)) {
+      unseenRefusalMicrosByPayment.merge(payment, attempt.micros(), Math::min);
+      if (log.isAnswered(upload)) {
+        awaitedPayments.set(payment);
+      }
+      if (!log.hasDiscards()
+          && conditions.keepsRefusedPacket(attempt.micros(), attempt.gateway())) {
+        overflowedPayments.set(payment);
+      }
     }
     if (log.isAnswered(upload)) {
       keepMinimum(firstAwaitedDeliveryMicros, payment, log.getDeliveryMicros(request));

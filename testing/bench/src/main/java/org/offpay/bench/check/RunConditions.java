@@ -104,6 +104,18 @@ public record RunConditions(
     return deadlineMicros;
   }
 
+  /** Returns whether no fault can have lost a packet that {@code gateway} has refused. */
+  boolean keepsRefusedPacket(long refusalMicros, int gateway) {
+    return computeGatewayDeadline(refusalMicros, gateway, shard -> false) != NEVER
+        && downtimes.stream()
+            .noneMatch(
+                downtime ->
+                    downtime instanceof GatewayFault fault
+                        && fault.gateway() == gateway
+                        && fault.undoMicros() >= refusalMicros
+                        && (fault.action() == Action.WIPE || fault.action() == Action.ROLLBACK));
+  }
+
   /**
    * Returns the most that the faults before {@code micros} can have delayed the expiry of {@code
    * shard}.

@@ -91,6 +91,10 @@ final class VerdictCheck {
     } else if (!isReceiptLate) {
       if (verdictMicros - deliveryMicros > SETTLEMENT_TIMEOUT_MICROS) {
         violations.countExemption(Exemption.OUTAGE);
+      } else if (results.getAwaitedEndMicros(payment, decisionMicros)
+              - results.getFirstUnseenRefusalMicros(payment)
+          > SETTLEMENT_TIMEOUT_MICROS) {
+        violations.countExemption(Exemption.UNSEEN_REFUSAL);
       } else if (decisionMicros - results.getFirstSendMicros(payment) > SETTLEMENT_TIMEOUT_MICROS) {
         violations.countExemption(classifyDelay(payment, decisionMicros));
       }
@@ -184,6 +188,8 @@ final class VerdictCheck {
       violations.countExemption(Exemption.MARGIN_EXCEEDED);
     } else if (model.isBeforeDeadline(payment, results.getFirstAcceptanceMicros(payment))) {
       violations.countExemption(Exemption.GATEWAY_LOSS);
+    } else if (model.isBeforeDeadline(payment, results.getFirstUnseenRefusalMicros(payment))) {
+      violations.countExemption(Exemption.UNSEEN_REFUSAL);
     }
     return true;
   }

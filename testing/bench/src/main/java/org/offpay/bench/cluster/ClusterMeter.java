@@ -85,6 +85,13 @@ public final class ClusterMeter {
         (long) (totalBytes - raftLogBytes), (long) raftLogBytes, (long) maxRssBytes);
   }
 
+  /** Returns the refused packets that the running gateways' overflow logs could not keep. */
+  public double countDiscardedPackets() {
+    return scrapeMetrics().values().stream()
+        .mapToDouble(metrics -> sumSeries(metrics, "offpay_gateway_packets_discarded_total"))
+        .sum();
+  }
+
   boolean isLocal() {
     return localCluster != null;
   }

@@ -69,6 +69,8 @@ public final class HistoryWriter {
 
   record SendLine(String type, String paymentId, int gateway, long startUs) {}
 
+  record RefusalLine(String type, int gateway, long startUs, long endUs) {}
+
   record ReadLine(
       String type,
       String wallet,
@@ -134,6 +136,8 @@ public final class HistoryWriter {
     for (UploadLog log : history.uploadLogs()) {
       writeLines(
           log.getSchedule().getRequestCount(), (lines, request) -> addUploads(lines, log, request));
+      List<UploadLog.Refusal> refusals = log.listRefusals();
+      writeLines(refusals.size(), (lines, index) -> addRefusal(lines, refusals.get(index)));
       List<UploadLog.Send> sends = log.listSends();
       writeLines(sends.size(), (lines, index) -> addSends(lines, log, sends.get(index)));
     }
@@ -252,6 +256,16 @@ public final class HistoryWriter {
                   ? null
                   : decoded.decidedAtMillis() * HistoryClock.MICROS_PER_MILLI - bankOriginMicros));
     }
+  }
+
+  private void addRefusal(List<Record> lines, UploadLog.Refusal refusal) {
+    long startMicros = refusal.second() * HistoryClock.MICROS_PER_SECOND - originMicros;
+    lines.add(
+        new RefusalLine(
+            "refusal",
+            gatewayNumbers.applyAsInt(refusal.gateway()),
+            startMicros,
+            startMicros + HistoryClock.MICROS_PER_SECOND));
   }
 
   private void addRead(List<Record> lines, BalanceRead read) {

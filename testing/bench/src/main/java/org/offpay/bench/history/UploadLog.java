@@ -9,8 +9,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.offpay.bench.plan.UploadSchedule;
 
@@ -30,6 +32,13 @@ public final class UploadLog {
   /** An attempt that was sent whole and not refused. */
   public record Acceptance(int gateway, long micros) {}
 
+  /** A client saw {@code gateway} refuse packets, in an attempt that overlapped {@code second}. */
+  public record Refusal(int gateway, long second) {}
+
+  // A gateway admits or refuses a packet within 2 s of reading it.
+  private static final int REFUSAL_SECONDS_BEFORE = 1;
+  private static final int REFUSAL_SECONDS_AFTER = 2;
+
   private final UploadSchedule schedule;
   private final VerdictStore firstVerdicts;
   private final long[] startMicros;
@@ -44,6 +53,9 @@ public final class UploadLog {
   private final Map<Integer, byte[]> divergentVerdicts = new ConcurrentHashMap<>();
   private final Map<Integer, Long> pendingMicrosByUpload = new ConcurrentHashMap<>();
   private final Queue<Send> sends = new ConcurrentLinkedQueue<>();
+  private final Map<Integer, List<Acceptance>> unansweredAttempts = new ConcurrentHashMap<>();
+  private final Set<Refusal> refusals = ConcurrentHashMap.newKeySet();
+  private volatile boolean hasDiscards;
 
   UploadLog(UploadSchedule schedule, VerdictStore firstVerdicts) {
     this.schedule = schedule;
@@ -98,6 +110,67 @@ public final class UploadLog {
     acceptancesByUpload.computeIfAbsent(upload, unused -> new ArrayList<>()).add(acceptance);
   }
 
+  /**
+   * Records an attempt that was sent whole and got no response. It counts as accepted and
+   * delivered, unless its gateway was refusing packets at that time.
+   */
+  public void recordUnansweredAttempt(int request, int gateway, long micros) {
+    unansweredAttempts
+        .computeIfAbsent(request, unused -> new ArrayList<>())
+        .add(new Acceptance(gateway, micros));
+  }
+
+  /** Records that {@code gateway} refused packets between the two times. */
+  public void recordRefusal(int gateway, long sentMicros, long endMicros) {
+    for (long second = toSecond(sentMicros); second <= toSecond(endMicros); second++) {
+      refusals.add(new Refusal(gateway, second));
+    }
+  }
+
+  public List<Refusal> listRefusals() {
+    return List.copyOf(refusals);
+  }
+
+  /** Records that a gateway has counted refused packets as discarded. */
+  public void recordDiscards() {
+    hasDiscards = true;
+  }
+
+  public boolean hasDiscards() {
+    return hasDiscards;
+  }
+
+  /** Returns the unanswered attempts that their gateways may have refused. */
+  public List<Acceptance> listUnseenRefusals(int request) {
+    return unansweredAttempts.containsKey(request)
+        ? streamUnanswered(request).filter(this::isDuringRefusals).toList()
+        : List.of();
+  }
+
+  private List<Acceptance> listUnseenAcceptances(int request) {
+    return unansweredAttempts.containsKey(request)
+        ? streamUnanswered(request).filter(attempt -> !isDuringRefusals(attempt)).toList()
+        : List.of();
+  }
+
+  private Stream<Acceptance> streamUnanswered(int request) {
+    return unansweredAttempts.getOrDefault(request, List.of()).stream();
+  }
+
+  private boolean isDuringRefusals(Acceptance attempt) {
+    long second = toSecond(attempt.micros());
+    for (int offset = -REFUSAL_SECONDS_BEFORE; offset <= REFUSAL_SECONDS_AFTER; offset++) {
+      if (refusals.contains(new Refusal(attempt.gateway(), second + offset))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static long toSecond(long micros) {
+    return Math.floorDiv(micros, HistoryClock.MICROS_PER_SECOND);
+  }
+
   /** Records an attempt that got {@code pending}. Needed only for an expiring payment. */
   public void recordPending(int upload, long sentMicros) {
     pendingMicrosByUpload.merge(upload, sentMicros, Math::min);
@@ -109,7 +182,7 @@ public final class UploadLog {
 
   /** Records the attempt from which a client that waits must get all verdicts in time. */
   public void recordDelivery(int request, long micros) {
-    deliveryMicros[request] = micros;
+    deliveryMicros[request] = Math.min(deliveryMicros[request], micros);
   }
 
   /** Records the end of an attempt, with the verdict that it read, if any. */
@@ -136,7 +209,11 @@ public final class UploadLog {
   }
 
   public long getDeliveryMicros(int request) {
-    return deliveryMicros[request];
+    long micros = deliveryMicros[request];
+    for (Acceptance attempt : listUnseenAcceptances(request)) {
+      micros = Math.min(micros, attempt.micros());
+    }
+    return micros;
   }
 
   /** Returns them in the order of their times. A later one counts if a fault has lost the first. */
@@ -144,6 +221,7 @@ public final class UploadLog {
     List<Acceptance> acceptances =
         new ArrayList<>(laterAcceptances.getOrDefault(request, List.of()));
     acceptances.addAll(acceptancesByUpload.getOrDefault(upload, List.of()));
+    acceptances.addAll(listUnseenAcceptances(request));
     if (acceptanceMicros[request] != NEVER) {
       acceptances.add(new Acceptance(acceptingGateways[request], acceptanceMicros[request]));
     }

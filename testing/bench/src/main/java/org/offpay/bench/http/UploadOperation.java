@@ -1,7 +1,6 @@
 package org.offpay.bench.http;
 
-import static org.offpay.bench.history.HistoryClock.NEVER;
-
+import io.netty.handler.codec.http.HttpResponseStatus;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -132,8 +131,14 @@ public final class UploadOperation implements SyncOperation {
     if (response != null && response.retryAfterSeconds() == 0) {
       log.recordAcceptance(request, attempt.gateway(), attempt.sentMicros());
     }
-    return finishAttempt(
-        attempt, attempt.response() != null && results.contains(UploadResult.Undecided.RETRY));
+    Attempt.Response http = attempt.response();
+    if (http == null && attempt.isSent()) {
+      log.recordUnansweredAttempt(request, attempt.gateway(), attempt.sentMicros());
+    } else if ((http != null && http.status() == HttpResponseStatus.TOO_MANY_REQUESTS.code())
+        || (response != null && isRefusal(response))) {
+      recordRefusal(attempt);
+    }
+    return finishAttempt(attempt, !results.contains(UploadResult.Undecided.RETRY));
   }
 
   @Override
@@ -143,6 +148,8 @@ public final class UploadOperation implements SyncOperation {
           new AcceptedDatagram(
               Arrays.stream(answer.packetIndexes()).map(unansweredUploads::getInt).toArray(),
               new UploadLog.Acceptance(attempt.gateway(), attempt.sentMicros())));
+    } else if (isRefusal(answer.response())) {
+      recordRefusal(attempt);
     }
     return recordResults(
         offset -> answer.packetIndexes()[offset], answer.response().results(), attempt);
@@ -157,7 +164,7 @@ public final class UploadOperation implements SyncOperation {
       }
     }
     acceptedDatagrams.clear();
-    return finishAttempt(attempt, /* isRefused= */ false);
+    return finishAttempt(attempt, /* isAccepted= */ true);
   }
 
   @Override
@@ -167,13 +174,23 @@ public final class UploadOperation implements SyncOperation {
             "an upload got no verdict, last on " + lastAttempt.describeResult()));
   }
 
+  private static boolean isRefusal(SyncResponse response) {
+    return response.retryAfterSeconds() > 0
+        && response.results().contains(UploadResult.Undecided.RETRY);
+  }
+
+  private void recordRefusal(Attempt attempt) {
+    log.recordRefusal(
+        attempt.gateway(),
+        Math.min(attempt.sentMicros(), attempt.endMicros()),
+        attempt.endMicros());
+  }
+
   /** A request is delivered by the first attempt that was sent whole and not refused. */
-  private boolean finishAttempt(Attempt attempt, boolean isRefused) {
-    if (attempt.isSent() && !isRefused) {
+  private boolean finishAttempt(Attempt attempt, boolean isAccepted) {
+    if (attempt.isSent() && isAccepted) {
       log.recordAcceptance(request, attempt.gateway(), attempt.sentMicros());
-      if (log.getDeliveryMicros(request) == NEVER) {
-        log.recordDelivery(request, attempt.sentMicros());
-      }
+      log.recordDelivery(request, attempt.sentMicros());
     }
     unansweredUploads.removeIf(log::isAnswered);
     boolean isComplete = unansweredUploads.isEmpty() || (isHangup() && attempt.isSent());

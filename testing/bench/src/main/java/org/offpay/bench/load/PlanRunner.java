@@ -79,6 +79,11 @@ public final class PlanRunner {
     long endMicros = HistoryClock.getMicros();
     ServerLayout layout = ServerLayout.of(connection.getTopology());
     load = addExternalFaults(load, layout, start);
+    if (!uploadLog.listRefusals().isEmpty() && fixture.getMeter().countDiscardedPackets() > 0) {
+      context.reportStep(
+          "A gateway has discarded refused packets, so check 7 omits refused hang-ups");
+      uploadLog.recordDiscards();
+    }
     LedgerModel model =
         new LedgerAudit(context, determineConditions(load, policy))
             .auditLedger(

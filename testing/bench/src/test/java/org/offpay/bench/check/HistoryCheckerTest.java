@@ -173,6 +173,44 @@ class HistoryCheckerTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 0, unseen_refusal", "0, 2, unseen_refusal", "0, 3,", "0, -2,", "1, 0,"})
+  void checkHistory_hangupDecidedLate_failsCheck1UnlessItsGatewayWasRefusing(
+      int refusingGateway, long offsetSeconds, @Nullable String exemption) {
+    long sentMicros = START_MICROS - 50_000_000;
+    long refusalMicros = sentMicros + offsetSeconds * 1_000_000;
+    SimulatedRun run =
+        new SimulatedRun(createWorkload("'invalid_fractions': {}")) {
+          @Override
+          public SimulatedRun simulate() {
+            int payment = plan.timedUploads().getPayment(0);
+            UploadLog log = history.addUploadLog(UploadSchedule.createUntimed(new int[] {payment}));
+            log.recordStart(0, sentMicros);
+            log.recordUnansweredAttempt(0, 0, sentMicros);
+            log.recordRefusal(refusingGateway, refusalMicros, refusalMicros);
+            super.simulate();
+            log.recordEnd(0, 0, END_MICROS, history.verdicts().findFirstVerdict(payment));
+            return this;
+          }
+
+          @Override
+          protected Verdict answerUpload(int payment, int upload) {
+            Verdict verdict = super.answerUpload(payment, upload);
+            return new Verdict(
+                verdict.subject(), verdict.outcome(), START_MICROS / 1000, 1, VALID_SIGNATURE);
+          }
+        };
+
+    ViolationCollector violations = run.checkHistory();
+
+    if (exemption == null) {
+      assertThat(violations.listMessages())
+          .anyMatch(message -> message.endsWith("was decided 50.0 s after delivery"));
+    } else {
+      assertExempted(violations, exemption);
+    }
+  }
+
   /** A payment that expires was also written to gateway 0 at second -10, which was then killed. */
   @ParameterizedTest
   @CsvSource({
