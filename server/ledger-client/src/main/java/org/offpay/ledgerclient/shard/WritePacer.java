@@ -6,7 +6,8 @@ import java.util.concurrent.TimeUnit;
  * Limits a client's socket writes with a token bucket, because a write, and the log entry that it
  * causes, cost far more CPU than the payments in it. Below the limit nothing waits. Above it, work
  * accumulates between dispatches. The limit falls as the load rises: a quiet client gets low
- * latency and a busy one large frames.
+ * latency and a busy one large frames. In a storm the frames fill sooner, and the limit rises
+ * again.
  *
  * <p>A busy client dispatches at multiples of its period on the {@link ReferenceClock}. The frames
  * of all gateways then reach a leader together and share one entry. A wrong clock costs only that
@@ -27,6 +28,12 @@ final class WritePacer {
 
   /** A write of this many items costs no more per item than a larger one. */
   private static final double FULL_WRITE_ITEMS = 1024;
+
+  /**
+   * A write of this many payments costs about a microsecond for each. So a storm needs no longer
+   * period than fills such writes, or than the shortest that lets the gateways share log entries.
+   */
+  private static final double EFFICIENT_WRITE_PAYMENTS = 64;
 
   private static final long LOAD_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
   private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -126,7 +133,11 @@ final class WritePacer {
         nodeCount > MAX_SHORT_PERIOD_NODE_COUNT
             || (uploadsPerSecond >= MIN_LONG_PERIOD_UPLOADS_PER_SECOND
                 && paymentsPerSecond <= MAX_LONG_PERIOD_PAYMENTS_PER_SECOND);
-    long periodNanos = nodeCount * computeWriteIntervalNanos();
+    double efficientNanos = 1e9 * nodeCount * EFFICIENT_WRITE_PAYMENTS / (1 + paymentsPerSecond);
+    long periodNanos =
+        Math.min(
+            nodeCount * computeWriteIntervalNanos(),
+            Math.max(MIN_ALIGNED_PERIOD_NANOS, (long) efficientNanos));
     if (allowsLongPeriod && 2 * periodNanos > MAX_SHORT_PERIOD_NANOS + LONG_PERIOD_NANOS) {
       return LONG_PERIOD_NANOS;
     }

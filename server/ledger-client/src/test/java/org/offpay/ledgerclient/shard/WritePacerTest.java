@@ -33,15 +33,16 @@ class WritePacerTest {
     "3,250,0,15",
     "3,1000,0,60",
     "3,1500,0,90",
-    "3,3000,300,90",
-    "1,30000,0,30",
-    "3,30000,0,60",
+    "3,3000,300,60",
+    "1,30000,0,15",
+    "3,30000,0,15",
+    "15,35000,0,30",
     "3,0,30000,30",
     "3,1024000,0,3",
     "12,0,8000,60",
     "12,2000,0,90",
-    "12,20000,0,60",
-    "48,60000,0,90"
+    "12,12000,0,60",
+    "48,30000,0,90"
   })
   void getDelayNanos_saturated_growsWithLoadAndNodeCountUpToCap(
       int nodeCount, long paymentsPerSecond, long requestsPerSecond, long expectedMillis) {
@@ -57,7 +58,7 @@ class WritePacerTest {
       @ForAll @IntRange(min = 0) int wallClockOffsetNanos) {
     WritePacer pacer = new WritePacer(0);
 
-    long nowNanos = runDispatches(pacer, wallClockOffsetNanos, 3, 30_000, 0);
+    long nowNanos = runDispatches(pacer, wallClockOffsetNanos, 12, 12_000, 0);
 
     assertThat((wallClockOffsetNanos + nowNanos + pacer.getDelayNanos(nowNanos)) % 60_000_000)
         .isZero();
@@ -73,7 +74,7 @@ class WritePacerTest {
       pacer.recordDispatch(
           nowNanos,
           nowNanos,
-          new WritePacer.Dispatch(12, countArrivals(16_000, 0, delayNanos), 0, 0));
+          new WritePacer.Dispatch(12, countArrivals(13_000, 0, delayNanos), 0, 0));
     }
 
     assertThat(pacer.getDelayNanos(nowNanos)).isEqualTo(TimeUnit.MILLISECONDS.toNanos(60));
@@ -99,16 +100,16 @@ class WritePacerTest {
   @Test
   void getDelayNanos_referenceClockIsCorrectedBackward_makesNoExtraDispatch() {
     WritePacer pacer = new WritePacer(0);
-    long nowNanos = runDispatches(pacer, 0, 3, 30_000, 0);
+    long nowNanos = runDispatches(pacer, 0, 12, 12_000, 0);
     nowNanos += pacer.getDelayNanos(nowNanos);
 
-    pacer.recordDispatch(nowNanos, nowNanos - 1_000_000, new WritePacer.Dispatch(3, 1_800, 0, 0));
+    pacer.recordDispatch(nowNanos, nowNanos - 1_000_000, new WritePacer.Dispatch(12, 720, 0, 0));
 
     assertThat(pacer.getDelayNanos(nowNanos)).isEqualTo(TimeUnit.MILLISECONDS.toNanos(61));
   }
 
   @ParameterizedTest
-  @CsvSource({"3000,0,true", "3000,44,true", "3000,45,false", "30000,0,false"})
+  @CsvSource({"1500,0,true", "1500,44,true", "1500,45,false", "30000,0,false"})
   void allowsHold_dispatchIsDue_onlyForHalfOfALongPeriod(
       long paymentsPerSecond, long lateMillis, boolean expected) {
     WritePacer pacer = new WritePacer(0);
