@@ -36,15 +36,13 @@ import org.offpay.gateway.http.Listeners;
 import org.offpay.gateway.http.Route;
 import org.offpay.gateway.http.UploadHandler;
 import org.offpay.gateway.packets.Cluster;
+import org.offpay.gateway.packets.Intake;
 import org.offpay.gateway.packets.LedgerCluster;
 import org.offpay.gateway.packets.PacketCrypto;
-import org.offpay.gateway.packets.PacketPipeline;
 import org.offpay.gateway.packets.RequestVerifier;
 import org.offpay.gateway.peers.Condition;
 import org.offpay.gateway.peers.PeerMonitor;
 import org.offpay.gateway.routes.JsonApi;
-import org.offpay.gateway.spool.BacklogCopier;
-import org.offpay.gateway.spool.CopyReplayer;
 import org.offpay.gateway.spool.NodeCopies;
 import org.offpay.gateway.spool.Spool;
 import org.offpay.gateway.sync.PublicPort;
@@ -68,7 +66,7 @@ public final class GatewayServer implements AutoCloseable {
   private static final int EVENT_LOOP_COUNT =
       Math.min(PROCESSOR_COUNT, Math.max(2, PROCESSOR_COUNT * 3 / 4));
 
-  /** For all partitions: 100,000 packets a processor, which it replays in at most 14 s. */
+  /** Of the journal: 100,000 packets a processor, which it replays in at most 14 s. */
   private static final long SPOOL_CAPACITY_BYTES = Math.min(PROCESSOR_COUNT, 8) * (32L << 20);
 
   /** Spares the shards the copies that reach one gateway within seconds. */
@@ -150,23 +148,13 @@ public final class GatewayServer implements AutoCloseable {
     RequestVerifier requestVerifier =
         addResource(RequestVerifier.start(batchVerifier, ledger.getShardClient()));
 
-    CopyReplayer copyReplayer =
-        addResource(new CopyReplayer(config.gatewayId(), ledger.getShardClient(), spool));
     NodeCopies nodeCopies =
-        new NodeCopies(config.gatewayId(), ledger.getShardClient(), new Random());
-    BacklogCopier.startCopying(ledger.getShardClient(), spool, nodeCopies);
-    PacketPipeline pipeline =
+        new NodeCopies(config.gatewayId(), ledger.getShardClient(), spool.getOwner(), new Random());
+    Intake intake =
         addResource(
-            new PacketPipeline(
-                cluster,
-                workers,
-                PacketCrypto.REAL,
-                spool,
-                nodeCopies,
-                budget,
-                CACHE_CAPACITY,
-                registry));
-    copyReplayer.startPolling(pipeline::replayCopies);
+            new Intake(
+                cluster, workers, PacketCrypto.REAL, spool, nodeCopies, CACHE_CAPACITY, registry));
+    intake.startCopyReplay(config.gatewayId());
 
     JsonApi api =
         addResource(
@@ -193,7 +181,7 @@ public final class GatewayServer implements AutoCloseable {
       logger.info("{} serves the bank API on {}", identity, config.bankListenAddress());
     }
     BooleanSupplier isIsolated =
-        () -> pipeline.countUnreachableShards() == ledger.getTopology().shards().size();
+        () -> intake.countUnreachableShards() == ledger.getTopology().shards().size();
     if (identity.role() == Role.BANK_GATEWAY) {
       readinessProblem =
           () -> Optional.of(ISOLATION_PROBLEM).filter(unused -> isIsolated.getAsBoolean());
@@ -202,10 +190,11 @@ public final class GatewayServer implements AutoCloseable {
     }
 
     List<Route> publicRoutes = new ArrayList<>(api.listPublicRoutes());
-    publicRoutes.add(UploadHandler.createRoute(pipeline, registry));
+    publicRoutes.add(UploadHandler.createRoute(intake, registry));
     publicRoutes.addAll(
         WebWalletRoutes.createRoutes(Zones.listPublicUrls(ledger.getTopology().gateways())));
-    SyncService sync = new SyncService(api.getOperations(), pipeline, requestVerifier, registry);
+    SyncService sync =
+        new SyncService(api.getOperations(), intake, budget, requestVerifier, registry);
     PeerMonitor peers =
         addResource(
             new PeerMonitor(
@@ -219,7 +208,6 @@ public final class GatewayServer implements AutoCloseable {
         addResource(
             new PublicPort(
                 listeners, config.publicListenAddress(), sync, publicRoutes, budget, registry));
-    publicPort.getHttpsListener().refuseConnectionsWhile(pipeline::isBacklogFull);
     BackgroundWarmUp warmUp =
         addResource(
             new BackgroundWarmUp(
@@ -238,7 +226,9 @@ public final class GatewayServer implements AutoCloseable {
           if (isStopping || isIsolated.getAsBoolean()) {
             return isStopping ? Condition.STOPPING : Condition.ISOLATED;
           }
-          return warmUp.isRunning() || pipeline.isLagging() ? Condition.BUSY : Condition.SERVING;
+          return warmUp.isRunning() || intake.isRefusingForItself()
+              ? Condition.BUSY
+              : Condition.SERVING;
         },
         registry);
     // When the whole ledger is down, the gateways must still get packets, which they keep.

@@ -1,11 +1,12 @@
 package org.offpay.gateway.budget;
 
-/** The kinds of work in a gateway. Each has a reserved share of the {@link ByteBudget}. */
+/**
+ * The kinds of requests to a gateway. Each has a reserved share of the {@link ByteBudget}, whose
+ * last eighth is left to the spool's replays.
+ */
 public enum WorkClass {
   /** Requests with packets. */
   UPLOAD(3),
-  /** Files of the spool. */
-  REPLAY(1),
   /** The other requests of phones. */
   READ(2),
   /** Requests on the bank's listener. */

@@ -9,7 +9,6 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
-import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
@@ -31,7 +30,6 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.net.HttpURLConnection;
-import java.net.InetSocketAddress;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
@@ -103,9 +101,6 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
    */
   private boolean isDelayed;
 
-  /** The length of the upload whose handler runs, until its client's disconnect is recorded. */
-  private int runningUploadBytes;
-
   // An exchange ends when both are false. A refusal can be written before its request is read.
   private boolean isReading;
   private boolean isResponding;
@@ -153,16 +148,9 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
   }
 
   void sendResponse(ServerRequest answeredRequest, ServerResponse response) {
-    if (!answeredRequest.equals(request)) {
-      return;
+    if (answeredRequest.equals(request)) {
+      writeResponse(response);
     }
-    UnconfirmedRefusals.Refusal refusal = answeredRequest.getRefusal();
-    if (refusal != null && !isInputOpen()) {
-      refusal.unreadHandler().run();
-    } else if (refusal != null && isKeepAlive) {
-      table.refusals.addRefusal(this, refusal);
-    }
-    writeResponse(response);
   }
 
   /**
@@ -178,7 +166,6 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
   ChannelFuture closeGracefully() {
     isStopping = true;
     isKeepAlive = false;
-    table.refusals.removeRefusal(this);
     if (!isResponding) {
       channel.close();
     }
@@ -188,7 +175,6 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
 
   void drop(DropReason reason) {
     table.getMetrics().countDrop(reason);
-    table.refusals.removeRefusal(this);
     closeSocket();
   }
 
@@ -217,20 +203,12 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
       table.getMetrics().countHandshake(handshake.isSuccess());
     } else if (event instanceof SslCloseCompletionEvent) {
       closeSocket();
-    } else if (event instanceof ChannelInputShutdownEvent) {
-      recordDisconnect();
     }
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     table.removeConnection(this);
-    UnconfirmedRefusals.Refusal refusal = table.refusals.removeRefusal(this);
-    if (refusal != null) {
-      runningUploadBytes = refusal.byteCount();
-      refusal.unreadHandler().run();
-    }
-    recordDisconnect();
     if (!isHandlerRunning) {
       discardBody();
     }
@@ -399,16 +377,6 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
     lease.release();
   }
 
-  private void recordDisconnect() {
-    if (runningUploadBytes > 0 && channel.remoteAddress() instanceof InetSocketAddress client) {
-      table
-          .getMetrics()
-          .disconnectSources
-          .recordDisconnect(client.getAddress(), runningUploadBytes);
-    }
-    runningUploadBytes = 0;
-  }
-
   private static boolean isUpload(Route route) {
     return route.handler().getWorkClass() == WorkClass.UPLOAD;
   }
@@ -422,15 +390,11 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
     lease.preventEviction();
     // An eviction may have released the lease just now, but a complete body is never discarded.
     if (isUpload(completeRequest.getRoute())) {
-      runningUploadBytes = Math.max(minUploadBytes, bytes.length);
-      lease.forceResize(runningUploadBytes);
+      lease.forceResize(Math.max(minUploadBytes, bytes.length));
     } else {
       reserveBytes(bytes.length);
     }
     isHandlerRunning = true;
-    if (!isInputOpen()) {
-      recordDisconnect();
-    }
     if (channel.isOpen()) {
       table.markBusy(this);
     }
@@ -467,7 +431,6 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
 
   private void startExchange(HttpRequest head) {
     table.getMetrics().countRequest();
-    table.refusals.removeRefusal(this);
     isReading = true;
     isResponding = true;
     hasResponse = false;
@@ -504,7 +467,6 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
 
   private void writeResponse(ServerResponse response) {
     hasResponse = true;
-    runningUploadBytes = 0;
     isHandlerRunning = false;
     lease.release();
     if (!channel.isOpen()) {

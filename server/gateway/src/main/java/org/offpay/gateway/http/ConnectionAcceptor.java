@@ -5,10 +5,9 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import java.util.function.BooleanSupplier;
 import org.offpay.gateway.http.ConnectionMetrics.DropReason;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,7 +35,7 @@ final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
   private final Channel serverChannel;
   private final List<ConnectionWorker> workers;
   private final ConnectionMetrics metrics;
-  private final Function<Channel, Optional<DropReason>> refusalReason;
+  private final BooleanSupplier isSlowStartLimitReached;
   private final ServerChannelRecvByteBufAllocator readLimit =
       new ServerChannelRecvByteBufAllocator();
 
@@ -52,11 +51,11 @@ final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
       Channel serverChannel,
       List<ConnectionWorker> workers,
       ConnectionMetrics metrics,
-      Function<Channel, Optional<DropReason>> refusalReason) {
+      BooleanSupplier isSlowStartLimitReached) {
     this.serverChannel = serverChannel;
     this.workers = workers;
     this.metrics = metrics;
-    this.refusalReason = refusalReason;
+    this.isSlowStartLimitReached = isSlowStartLimitReached;
     // By default, the epoll transport accepts only one connection in each iteration.
     readLimit.respectMaybeMoreData(false);
     serverChannel.config().setRecvByteBufAllocator(readLimit);
@@ -72,9 +71,8 @@ final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
       isRefusingBacklog = false;
     }
     ConnectionWorker worker = selectWorker();
-    Optional<DropReason> reason = refusalReason.apply(channel);
-    if (reason.isPresent()) {
-      refuseConnection(channel, reason.get());
+    if (isSlowStartLimitReached.getAsBoolean()) {
+      refuseConnection(channel, DropReason.SLOW_START);
     } else if (isRefusingBacklog && worker.isQueueFull()) {
       refuseConnection(channel, DropReason.OVERLOAD);
     } else {

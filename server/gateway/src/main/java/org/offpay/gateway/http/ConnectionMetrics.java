@@ -26,8 +26,6 @@ final class ConnectionMetrics {
 
   private static final String PREFIX = "offpay.gateway.";
 
-  final DisconnectSources disconnectSources = new DisconnectSources(System::nanoTime);
-
   /** The uploads that have waited for the byte budget, and that no handler has got yet. */
   final AtomicInteger delayedUploadCount = new AtomicInteger();
 

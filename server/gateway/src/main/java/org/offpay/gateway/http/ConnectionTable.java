@@ -23,11 +23,6 @@ final class ConnectionTable {
 
   private static final Logger logger = LoggerFactory.getLogger(ConnectionTable.class);
 
-  private static final long MAX_REFUSAL_BYTES =
-      Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 64);
-
-  final UnconfirmedRefusals refusals;
-
   private final int maxOpenCount;
   private final ConnectionMetrics metrics;
   private final LongSupplier clockNanos;
@@ -43,7 +38,6 @@ final class ConnectionTable {
     this.maxOpenCount = maxOpenCount;
     this.metrics = metrics;
     this.clockNanos = clockNanos;
-    refusals = new UnconfirmedRefusals(MAX_REFUSAL_BYTES, clockNanos);
   }
 
   ConnectionMetrics getMetrics() {

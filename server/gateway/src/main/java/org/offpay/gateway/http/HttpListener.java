@@ -16,10 +16,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.DoublePredicate;
 import org.offpay.cluster.config.Address;
 import org.offpay.gateway.budget.ByteBudget;
-import org.offpay.gateway.http.ConnectionMetrics.DropReason;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,7 +41,6 @@ public final class HttpListener implements AutoCloseable {
   private final List<ConnectionWorker> workers;
   private final ConnectionMetrics metrics;
   private volatile boolean isSlowStart;
-  private volatile DoublePredicate isOverloaded = backlogShare -> false;
 
   HttpListener(
       ListenerOptions options, List<Route> routes, EventLoops eventLoops, MeterRegistry registry)
@@ -71,7 +68,8 @@ public final class HttpListener implements AutoCloseable {
     serverChannel.config().setOption(ChannelOption.SO_BACKLOG, BACKLOG_LENGTH);
     serverChannel
         .pipeline()
-        .addLast(new ConnectionAcceptor(serverChannel, workers, metrics, this::findRefusalReason));
+        .addLast(
+            new ConnectionAcceptor(serverChannel, workers, metrics, this::isSlowStartLimitReached));
     loops.get(0).register(serverChannel).syncUninterruptibly();
     bindAddress(options.address());
   }
@@ -108,14 +106,6 @@ public final class HttpListener implements AutoCloseable {
     isSlowStart = isEnabled;
   }
 
-  /**
-   * While {@code condition} holds, a new connection is closed before it can send a request. Its
-   * argument is the share of the disconnected clients' backlog that counts against that connection.
-   */
-  public void refuseConnectionsWhile(DoublePredicate condition) {
-    isOverloaded = condition;
-  }
-
   int getConnectionCount() {
     return workers.stream().mapToInt(ConnectionWorker::getConnectionCount).sum();
   }
@@ -144,17 +134,6 @@ public final class HttpListener implements AutoCloseable {
       }
       LockSupport.parkNanos(DRAIN_POLL_INTERVAL.toNanos());
     }
-  }
-
-  private Optional<DropReason> findRefusalReason(Channel channel) {
-    if (isSlowStartLimitReached()) {
-      return Optional.of(DropReason.SLOW_START);
-    }
-    double backlogShare =
-        channel.remoteAddress() instanceof InetSocketAddress client
-            ? metrics.disconnectSources.getBacklogShare(client.getAddress())
-            : 1;
-    return isOverloaded.test(backlogShare) ? Optional.of(DropReason.OVERLOAD) : Optional.empty();
   }
 
   private boolean isSlowStartLimitReached() {

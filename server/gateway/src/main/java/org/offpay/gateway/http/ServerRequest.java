@@ -18,7 +18,6 @@ public final class ServerRequest {
   private final RequestTarget target;
   private final Router.Match match;
   private byte[] body = NO_BODY;
-  private volatile UnconfirmedRefusals.@Nullable Refusal refusal;
 
   /** Throws if the target is invalid or no route serves the request. */
   ServerRequest(AcceptedConnection connection, HttpRequest head, Router router) {
@@ -90,16 +89,6 @@ public final class ServerRequest {
     return connection.isInputOpen();
   }
 
-  /**
-   * Marks the coming response as a refusal. If its client may leave without reading it, {@code
-   * unreadHandler} runs on the event loop. Call it before {@link #sendResponse}.
-   *
-   * @param byteCount the memory that {@code unreadHandler} keeps
-   */
-  public void watchRefusal(int byteCount, Runnable unreadHandler) {
-    refusal = new UnconfirmedRefusals.Refusal(byteCount, unreadHandler);
-  }
-
   /** Answers the request, from any thread. It has no effect if the connection has closed. */
   public void sendResponse(ServerResponse response) {
     try {
@@ -107,10 +96,6 @@ public final class ServerRequest {
     } catch (RejectedExecutionException eventLoopStopped) {
       // The connection was closed with its event loop.
     }
-  }
-
-  UnconfirmedRefusals.@Nullable Refusal getRefusal() {
-    return refusal;
   }
 
   Route getRoute() {

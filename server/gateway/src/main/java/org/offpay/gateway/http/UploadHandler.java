@@ -5,14 +5,17 @@ import io.netty.buffer.ByteBuf;
 import java.net.HttpURLConnection;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.offpay.api.ApiException;
 import org.offpay.api.ErrorCode;
 import org.offpay.api.Problem;
 import org.offpay.api.PublicEndpoints;
 import org.offpay.gateway.budget.WorkClass;
-import org.offpay.gateway.packets.PacketPipeline;
+import org.offpay.gateway.packets.Intake;
+import org.offpay.gateway.packets.UploadAnswer;
 import org.offpay.protocol.PacketHeader;
 import org.offpay.protocol.encoding.MalformedMessageException;
+import org.offpay.protocol.upload.RefusalScope;
 import org.offpay.protocol.upload.UploadCodec;
 import org.offpay.protocol.upload.UploadResult;
 import org.offpay.protocol.upload.UploadResult.Undecided;
@@ -28,22 +31,22 @@ public final class UploadHandler implements RequestHandler {
       Problem.of(ErrorCode.OVERLOADED, "none of the packets has a verdict yet: upload them again");
   private static final ServerResponse OVERLOAD_RESPONSE = ServerResponse.ofProblem(OVERLOAD);
 
-  private final PacketPipeline pipeline;
+  private final Intake intake;
   private final MeterRegistry registry;
   private final UploadLatency latency;
 
-  private UploadHandler(PacketPipeline pipeline, MeterRegistry registry) {
-    this.pipeline = pipeline;
+  private UploadHandler(Intake intake, MeterRegistry registry) {
+    this.intake = intake;
     this.registry = registry;
     latency = new UploadLatency(registry);
   }
 
-  public static Route createRoute(PacketPipeline pipeline, MeterRegistry registry) {
+  public static Route createRoute(Intake intake, MeterRegistry registry) {
     return new Route(
         "POST",
         PublicEndpoints.PACKETS_PATH,
         UploadCodec.MAX_REQUEST_LENGTH,
-        new UploadHandler(pipeline, registry));
+        new UploadHandler(intake, registry));
   }
 
   @Override
@@ -78,50 +81,43 @@ public final class UploadHandler implements RequestHandler {
     } catch (MalformedMessageException e) {
       throw new ApiException(ErrorCode.INVALID_REQUEST, String.valueOf(e.getMessage()));
     }
-    pipeline.submitUpload(
+    intake.submitUpload(
         packets,
-        new PacketPipeline.Sender() {
-          @Override
-          public boolean isConnected() {
-            return request.isConnected();
-          }
-
-          @Override
-          public void watchRefusal(int byteCount, Runnable unreadHandler) {
-            request.watchRefusal(byteCount, unreadHandler);
-          }
-
-          @Override
-          public void handleResults(List<UploadResult> results, long retryAfterSeconds) {
-            latency.recordUpload(startNanos, results);
-            request.sendResponse(createResponse(results, retryAfterSeconds));
-          }
+        Intake.DEFAULT_TIMEOUT_MILLIS,
+        answer -> {
+          latency.recordUpload(startNanos, answer.results());
+          request.sendResponse(createResponse(answer));
         });
   }
 
   @Override
   public void prepareStop() {
-    pipeline.prepareStop();
+    intake.prepareStop();
   }
 
   @Override
   public ServerResponse createRefusal(Problem problem) {
     countRefusal(problem);
     return problem.hasCode(ErrorCode.OVERLOADED)
-        ? addRetryAfter(OVERLOAD_RESPONSE, pipeline.refuseUpload(UploadCodec.MAX_PACKET_COUNT))
+        ? addRetryAfter(
+            OVERLOAD_RESPONSE,
+            intake.scheduleRetry(UploadCodec.MAX_PACKET_COUNT),
+            RefusalScope.GATEWAY)
         : ServerResponse.ofProblem(problem);
   }
 
-  private ServerResponse createResponse(List<UploadResult> results, long retryAfterSeconds) {
-    if (retryAfterSeconds > 0 && results.stream().allMatch(Undecided.RETRY::equals)) {
+  private ServerResponse createResponse(UploadAnswer answer) {
+    List<UploadResult> results = answer.results();
+    long retryAfterSeconds = answer.retryAfterSeconds();
+    if (answer.isRefused()) {
       countRefusal(OVERLOAD);
-      return addRetryAfter(OVERLOAD_RESPONSE, retryAfterSeconds);
+      return addRetryAfter(OVERLOAD_RESPONSE, retryAfterSeconds, answer.refusalScope());
     }
     ServerResponse response =
         new ServerResponse(
             HttpURLConnection.HTTP_OK, RESULT_HEADERS, UploadCodec.encodeResponse(results));
     return results.contains(Undecided.RETRY)
-        ? addRetryAfter(response, retryAfterSeconds)
+        ? addRetryAfter(response, retryAfterSeconds, answer.refusalScope())
         : response;
   }
 
@@ -129,7 +125,10 @@ public final class UploadHandler implements RequestHandler {
     registry.counter("offpay.gateway.upload.errors", "code", problem.code()).increment();
   }
 
-  private static ServerResponse addRetryAfter(ServerResponse response, long seconds) {
-    return response.withHeader(ServerResponse.RETRY_AFTER, Long.toString(seconds));
+  /** Adds the headers of a refusal, or without {@code scope} those of packets in progress. */
+  public static ServerResponse addRetryAfter(
+      ServerResponse response, long seconds, @Nullable RefusalScope scope) {
+    ServerResponse timed = response.withHeader(ServerResponse.RETRY_AFTER, Long.toString(seconds));
+    return scope == null ? timed : timed.withHeader(RefusalScope.HEADER, scope.getHeaderValue());
   }
 }

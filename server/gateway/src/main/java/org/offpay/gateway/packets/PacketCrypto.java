@@ -19,7 +19,7 @@ public interface PacketCrypto {
 
   /**
    * Returns the payment that its shard must verify and decide, or else the packet's rejection. The
-   * gateway verifies a signature only to choose between two rejections.
+   * gateway verifies a signature here only to choose between two rejections.
    */
   default PacketOpening openPacket(OnlineKeys keys, int shardCount, byte[] packet) {
     PacketVerifier verifier = keys.getPacketVerifier();
@@ -37,6 +37,10 @@ public interface PacketCrypto {
     return payeeCheck instanceof Rejected rejection
         ? rejection
         : new Rejected(payment.paymentId(), Outcome.FORGED, /* provisional= */ true);
+  }
+
+  default boolean verifySignature(OnlineKeys keys, Opened payment) {
+    return keys.getPacketVerifier().verifySignature(payment);
   }
 
   default byte[] signVerdict(

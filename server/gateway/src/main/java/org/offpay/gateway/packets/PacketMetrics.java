@@ -8,6 +8,7 @@ import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import org.offpay.protocol.Outcome;
+import org.offpay.protocol.upload.RefusalScope;
 
 /** Counters of the packet path. */
 final class PacketMetrics {
@@ -20,12 +21,13 @@ final class PacketMetrics {
     /** Opened, and passed to its shard or rejected. */
     PROCESSED,
 
-    /** Refused for overload. */
+    /** Refused without being opened. */
     REFUSED
   }
 
   private final Map<Handling, Counter> uploadCounters;
   private final Map<Outcome, Counter> verdictCounters;
+  private final Map<RefusalScope, Counter> refusalCounters;
   private final Counter discardCounter;
   private final Counter signatureCounter;
 
@@ -34,6 +36,8 @@ final class PacketMetrics {
         registerCounters(registry, "offpay.gateway.uploads", "handling", Handling.class);
     verdictCounters =
         registerCounters(registry, "offpay.gateway.verdicts", "outcome", Outcome.class);
+    refusalCounters =
+        registerCounters(registry, "offpay.gateway.refusals", "scope", RefusalScope.class);
     signatureCounter =
         Counter.builder("offpay.gateway.verdicts.signed")
             .description("Verdicts that no node had signed")
@@ -52,10 +56,12 @@ final class PacketMetrics {
     return (long) discardCounter.count();
   }
 
-  void countUploads(Submission submission, Handling handling, int packetCount) {
-    if (submission.hasSender()) {
-      requireNonNull(uploadCounters.get(handling)).increment(packetCount);
-    }
+  void countUploads(Handling handling, int packetCount) {
+    requireNonNull(uploadCounters.get(handling)).increment(packetCount);
+  }
+
+  void countRefusal(RefusalScope scope) {
+    requireNonNull(refusalCounters.get(scope)).increment();
   }
 
   void countSignature() {

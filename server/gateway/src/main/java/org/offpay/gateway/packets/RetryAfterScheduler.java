@@ -3,15 +3,14 @@ package org.offpay.gateway.packets;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Books the retries of refused packets into the coming seconds, faster than the gateway answers
- * packets. With a fixed delay, refusing a large backlog again and again takes most of the CPU.
- * Thread-safe.
+ * Books the retries of refused packets into the coming seconds, faster than a gateway or shard
+ * answers packets. With a fixed delay, refusing a large backlog again and again takes most of the
+ * CPU. Thread-safe.
  */
 final class RetryAfterScheduler {
   /** The shipped clients give up after 30 s. */
   private static final int MAX_DELAY_SECONDS = 25;
 
-  private static final double MIN_PACKETS_PER_SECOND = 5_000;
   private static final double PEAK_MEMORY_SECONDS = 60;
 
   /** Retries arrive this much faster than packets are answered, so the gateway never idles. */
@@ -31,6 +30,7 @@ final class RetryAfterScheduler {
   /** A ring of the packets that are due in each slot, from {@link #currentSlot}. */
   private final int[] bookedCounts = new int[MAX_DELAY_SECONDS * SLOTS_PER_SECOND + 1];
 
+  private final double minPacketsPerSecond;
   private long currentSlot;
 
   // Moving sums over about one second.
@@ -40,7 +40,8 @@ final class RetryAfterScheduler {
   /** The current rate would fall further whenever too few retries arrive. */
   private double peakPacketsPerSecond;
 
-  RetryAfterScheduler(long nowNanos) {
+  RetryAfterScheduler(long nowNanos, double minPacketsPerSecond) {
+    this.minPacketsPerSecond = minPacketsPerSecond;
     currentSlot = Math.floorDiv(nowNanos, SLOT_NANOS);
   }
 
@@ -49,11 +50,6 @@ final class RetryAfterScheduler {
     packetsPerSecond += packetCount;
     peakPacketsPerSecond =
         Math.max(peakPacketsPerSecond, packetsPerSecond + REFUSAL_COST * refusalsPerSecond);
-  }
-
-  synchronized double getVerdictsPerSecond(long nowNanos) {
-    advanceTime(nowNanos);
-    return packetsPerSecond;
   }
 
   /** Returns the seconds after which {@code packetCount} refused packets should return. */
@@ -71,7 +67,7 @@ final class RetryAfterScheduler {
 
   /** Refusals can come in bursts, as after slow commits, so a slot also takes its second's rest. */
   private boolean isFull(int slotOffset) {
-    double maxCount = Math.max(MIN_PACKETS_PER_SECOND, OVERBOOKING_FACTOR * peakPacketsPerSecond);
+    double maxCount = Math.max(minPacketsPerSecond, OVERBOOKING_FACTOR * peakPacketsPerSecond);
     long secondCount = 0;
     for (int offset = slotOffset; offset > slotOffset - SLOTS_PER_SECOND; offset--) {
       secondCount += bookedCounts[getIndex(offset)];

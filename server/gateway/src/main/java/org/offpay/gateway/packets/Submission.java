@@ -1,131 +1,111 @@
 package org.offpay.gateway.packets;
 
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+import org.offpay.gateway.spool.KeyedPacket;
 import org.offpay.gateway.spool.Partition;
 
 /**
- * The packets of one request or one spool file, with their results. It completes when each has a
- * result. Thread-safe.
+ * Waits for the packets of one upload or one replay. It owns none of them, so finishing it early
+ * cancels nothing. Confined to the intake's thread once it has been passed there.
  */
 final class Submission {
-  static final long NO_TIMEOUT = Long.MAX_VALUE;
-
   /** After its first verdict, an upload waits this long for its slower shards. */
-  private static final long STRAGGLER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  static final long STRAGGLER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  final List<byte[]> packets;
+  /** Null for an upload. */
+  final @Nullable Partition source;
+
   final long receivedAtNanos;
 
-  /** Whether some of the packets are also in the spool. */
-  volatile boolean isSpooled;
+  List<KeyedPacket> packets;
 
-  private final long timeoutNanos;
-  private final Consumer<Submission> completionHandler;
+  /** For each packet, one of these is not null. */
+  byte[] @Nullable [] cachedVerdicts;
 
-  // Guarded by this.
-  private final byte[] @Nullable [] verdicts;
-  private @Nullable Partition @Nullable [] awaitedPartitions;
-  private int remainingCount;
-  private int verdictCount;
+  @Nullable PacketEntry[] entries;
+
+  /** The entries without a final state. */
+  int remainingCount;
+
+  private @Nullable Consumer<Submission> handler;
   private long firstVerdictNanos;
+  private boolean hasVerdict;
 
   Submission(
-      List<byte[]> packets,
+      List<KeyedPacket> packets,
+      @Nullable Partition source,
       long receivedAtNanos,
-      long timeoutNanos,
-      Consumer<Submission> completionHandler) {
+      Consumer<Submission> handler) {
     this.packets = packets;
+    this.source = source;
     this.receivedAtNanos = receivedAtNanos;
-    this.timeoutNanos = timeoutNanos;
-    this.completionHandler = completionHandler;
-    isSpooled = timeoutNanos == NO_TIMEOUT;
-    verdicts = new byte[packets.size()][];
-    remainingCount = packets.size();
+    this.handler = handler;
+    cachedVerdicts = new byte[packets.size()][];
+    entries = new PacketEntry[packets.size()];
   }
 
-  /** Records the verdict of a packet or, if that is null, what it waits for. Call it once each. */
-  void recordResult(int index, byte @Nullable [] verdict, Partition awaited, long nowNanos) {
-    synchronized (this) {
-      replaceResult(index, verdict, awaited, nowNanos);
-      if (--remainingCount > 0) {
-        return;
+  /** Takes the verdicts that {@code cache} has, and returns the number of packets without one. */
+  int findCachedVerdicts(VerdictTable cache, int generation, long nowNanos) {
+    int missCount = 0;
+    for (int index = 0; index < cachedVerdicts.length; index++) {
+      if (cachedVerdicts[index] == null) {
+        cachedVerdicts[index] = cache.findVerdict(packets.get(index).key(), generation, nowNanos);
+        missCount += cachedVerdicts[index] == null ? 1 : 0;
       }
     }
-    completionHandler.accept(this);
+    if (missCount < cachedVerdicts.length) {
+      recordVerdict(nowNanos);
+    }
+    return missCount;
   }
 
-  /** Records the result of a further attempt at a packet that has no verdict. */
-  synchronized void replaceResult(
-      int index, byte @Nullable [] verdict, @Nullable Partition awaited, long nowNanos) {
-    if (verdict != null) {
-      verdicts[index] = verdict;
-      firstVerdictNanos = verdictCount++ == 0 ? nowNanos : firstVerdictNanos;
-    } else {
-      if (awaitedPartitions == null) {
-        awaitedPartitions = new Partition[verdicts.length];
-      }
-      awaitedPartitions[index] = awaited;
+  void recordResult(PacketEntry entry, long nowNanos) {
+    if (entry.state == PacketEntry.State.DECIDED) {
+      recordVerdict(nowNanos);
+    }
+    if (--remainingCount == 0) {
+      finish();
     }
   }
 
-  synchronized boolean isComplete() {
-    return remainingCount == 0;
+  boolean isFinished() {
+    return handler == null;
   }
 
-  /** Returns whether a packet has a result other than a verdict. */
-  synchronized boolean hasDeferredPackets() {
-    return verdictCount + remainingCount < verdicts.length;
-  }
-
-  boolean isTimedOut(long nowNanos) {
-    return nowNanos - receivedAtNanos >= timeoutNanos;
+  /** Runs the handler, unless it has run, and then drops every reference. */
+  void finish() {
+    Consumer<Submission> current = handler;
+    handler = null;
+    if (current != null) {
+      current.accept(this);
+      packets = List.of();
+      cachedVerdicts = new byte[0][];
+      entries = new PacketEntry[0];
+    }
   }
 
   /** Returns whether the verdicts so far have waited long enough for the other packets. */
-  synchronized boolean hasStragglers(long nowNanos) {
+  boolean hasStragglers(long nowNanos) {
     // If the first verdict was slow, all shards are, and a repetition would be no faster.
-    long stragglerNanos = Math.max(STRAGGLER_TIMEOUT_NANOS, firstVerdictNanos - receivedAtNanos);
-    return verdictCount > 0 && nowNanos - firstVerdictNanos >= stragglerNanos;
+    long timeoutNanos = Math.max(STRAGGLER_TIMEOUT_NANOS, firstVerdictNanos - receivedAtNanos);
+    return hasVerdict && nowNanos - firstVerdictNanos >= timeoutNanos;
   }
 
-  /** Returns false for a spool file, which has no timeout. */
-  boolean hasSender() {
-    return timeoutNanos != NO_TIMEOUT;
-  }
-
-  List<byte[]> selectPackets(List<Integer> indexes) {
-    return indexes.stream().map(packets::get).toList();
-  }
-
-  /** Groups the indexes of the undecided packets by {@code classifier}, and omits its nulls. */
-  Map<Partition, List<Integer>> groupUndecided(IntFunction<@Nullable Partition> classifier) {
-    Map<Partition, List<Integer>> groups = new HashMap<>();
-    for (int index = 0; index < packets.size(); index++) {
-      Partition partition = getVerdict(index) == null ? classifier.apply(index) : null;
-      if (partition != null) {
-        groups.computeIfAbsent(partition, unused -> new ArrayList<>()).add(index);
+  /** Returns whether the source of this replay need keep none of its packets. */
+  boolean isReleased() {
+    for (PacketEntry entry : entries) {
+      if (entry != null && !entry.isReleased) {
+        return false;
       }
     }
-    return groups;
+    return true;
   }
 
-  synchronized int getVerdictCount() {
-    return verdictCount;
-  }
-
-  synchronized byte @Nullable [] getVerdict(int index) {
-    return verdicts[index];
-  }
-
-  /** Returns null for a packet that is decided or still in progress. */
-  synchronized @Nullable Partition getAwaitedPartition(int index) {
-    return awaitedPartitions == null || verdicts[index] != null ? null : awaitedPartitions[index];
+  private void recordVerdict(long nowNanos) {
+    firstVerdictNanos = hasVerdict ? firstVerdictNanos : nowNanos;
+    hasVerdict = true;
   }
 }

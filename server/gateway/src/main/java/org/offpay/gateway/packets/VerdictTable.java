@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.offpay.gateway.spool.PacketKey;
 import org.offpay.protocol.Verdict;
 
 /**

@@ -6,114 +6,92 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
-import org.offpay.gateway.budget.ByteBudget;
 import org.offpay.io.CriticalThreads;
 import org.offpay.io.DirectoryLock;
 import org.offpay.transport.Scheduler;
 
 /**
- * Keeps undecided packets on disk, still sealed, and replays them until they are decided, across
- * restarts. Thread-safe; one thread does all I/O of a partition.
+ * Keeps undecided packets, still sealed, until a replay releases them, across restarts. The
+ * <em>journal</em> has admitted packets, and the <em>overflow log</em> refused ones. Each has its
+ * own disk thread, so the overflow log cannot delay the journal.
+ *
+ * <p>An append always takes its packets: what the disk does not, is replayed from memory. So
+ * callers bound both with {@link #hasRoom}. Confined to the owner's thread, except for {@link
+ * #isEmpty}.
  */
 public final class Spool implements AutoCloseable {
-  /** The size at which an append is refused. */
-  public enum Limit {
-    /** What can be replayed in time, for packets that are answered with {@code pending}. */
-    CAPACITY,
-    /** The disk space of the spool, for packets that would otherwise be lost. */
-    DISK,
-    /** For packets that another partition has already accepted. */
-    NONE
-  }
+  /** The size of the overflow log, in multiples of the journal's capacity. */
+  private static final int OVERFLOW_FACTOR = 8;
 
-  // The disk space, in multiples of the capacity: of the partition REFUSED, and of all others.
-  private static final int REFUSED_DISK_FACTOR = 4;
-  private static final int DISK_FACTOR = 8;
-
-  /** The partitions share this further fraction of the capacity equally. */
+  /** The partitions share this further fraction equally, so that none can exclude the others. */
   private static final int RESERVED_SHARE_DIVISOR = 8;
 
-  /** The bytes in replay from the {@link Partition#UNOPENED} of a gateway that has failed. */
-  final AtomicLong adoptedBytes = new AtomicLong();
+  /** For each of the two logs. */
+  private static final long MAX_UNWRITTEN_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
-  final Scheduler scheduler;
-  final Counter errorCounter;
-  volatile ByteBudget budget = new ByteBudget(0, () -> 0);
-  volatile Predicate<Partition> availability = partition -> false;
-  volatile Replayer replayer = (partition, packets) -> CompletableFuture.completedFuture(packets);
+  private static final long JOURNAL_GROUP_MILLIS = 25;
+  private static final long OVERFLOW_GROUP_MILLIS = 100;
 
-  /** An overload writes far more refused packets than others, which must not wait for them. */
-  private final Scheduler refusedScheduler;
+  /** The threads of a spool. Closing the spool closes {@code resources}. */
+  public record Threads(
+      Scheduler owner, Scheduler journalDisk, Scheduler overflowDisk, Closeable resources) {}
 
   private final Path directory;
   private final long capacityBytes;
-  final MeterRegistry registry;
-  private final Map<Partition, PartitionSpool> partitions = new ConcurrentHashMap<>();
-  private final Closeable resources;
-  private final AtomicLong nextSequence = new AtomicLong();
+  private final MeterRegistry registry;
+  private final Threads threads;
+  private final SpoolLog journal;
+  private final SpoolLog overflow;
+  private final Map<Partition, SpoolPartition> partitionsById = new HashMap<>();
+  private final List<SpoolPartition> partitions = new CopyOnWriteArrayList<>();
+  private long nextSequence;
 
-  /** Opens {@code directory} for this process alone, with threads of its own. */
+  /** Opens {@code directory} for this process alone, and starts its threads, the owner included. */
   public static Spool open(Path directory, long capacityBytes, MeterRegistry registry)
       throws IOException {
     DirectoryLock lock =
         DirectoryLock.acquire(
             directory, "spool directory " + directory + " is in use by another gateway");
-    ScheduledExecutorService thread = CriticalThreads.createScheduler("spool");
-    ScheduledExecutorService refusedThread = CriticalThreads.createScheduler("spool-refused");
-    return new Spool(
-        directory,
-        capacityBytes,
-        registry,
-        Scheduler.of(thread),
-        Scheduler.of(refusedThread),
-        () -> stopThreads(List.of(thread, refusedThread), lock));
+    List<ScheduledExecutorService> executors =
+        List.of(
+            CriticalThreads.createScheduler("intake"),
+            CriticalThreads.createScheduler("spool-journal"),
+            CriticalThreads.createScheduler("spool-overflow"));
+    Threads threads =
+        new Threads(
+            Scheduler.of(executors.get(0)),
+            Scheduler.of(executors.get(1)),
+            Scheduler.of(executors.get(2)),
+            () -> stopThreads(executors, lock));
+    return new Spool(directory, capacityBytes, registry, threads);
   }
 
-  /**
-   * Nothing is replayed before {@link #startReplay}. Closing the spool closes {@code resources}.
-   */
-  public Spool(
-      Path directory,
-      long capacityBytes,
-      MeterRegistry registry,
-      Scheduler scheduler,
-      Closeable resources)
+  /** {@code capacityBytes} is what the gateway can replay in time after an outage. */
+  public Spool(Path directory, long capacityBytes, MeterRegistry registry, Threads threads)
       throws IOException {
-    this(directory, capacityBytes, registry, scheduler, scheduler, resources);
-  }
-
-  private Spool(
-      Path directory,
-      long capacityBytes,
-      MeterRegistry registry,
-      Scheduler scheduler,
-      Scheduler refusedScheduler,
-      Closeable resources)
-      throws IOException {
-    this.refusedScheduler = refusedScheduler;
     this.directory = directory;
     this.capacityBytes = capacityBytes;
     this.registry = registry;
-    this.scheduler = scheduler;
-    this.resources = resources;
-    errorCounter =
+    this.threads = threads;
+    Scheduler owner = threads.owner();
+    Counter errorCounter =
         Counter.builder("offpay.gateway.spool.errors")
             .description("Failed spool I/O and damaged spool files")
             .register(registry);
+    journal = new SpoolLog(owner, threads.journalDisk(), JOURNAL_GROUP_MILLIS, errorCounter);
+    overflow = new SpoolLog(owner, threads.overflowDisk(), OVERFLOW_GROUP_MILLIS, errorCounter);
     for (SpoolFile file :
         SpoolFile.recoverFiles(
-            directory, scheduler.getWallClockTime().toEpochMilli(), scheduler.getNowNanos())) {
-      getPartition(file.partition).addFile(file);
-      nextSequence.accumulateAndGet(file.sequence + 1, Math::max);
+            directory, owner.getWallClockTime().toEpochMilli(), owner.getNowNanos())) {
+      getPartition(file.partition).recoverFile(file);
+      nextSequence = Math.max(nextSequence, file.sequence + 1);
     }
     Gauge.builder("offpay.gateway.spool.age", this::getAgeSeconds)
         .baseUnit("seconds")
@@ -121,108 +99,83 @@ public final class Spool implements AutoCloseable {
         .register(registry);
   }
 
-  /** Replays each partition while {@code availability} accepts it. */
-  public void startReplay(ByteBudget budget, Predicate<Partition> availability, Replayer replayer) {
-    this.budget = budget;
-    this.replayer = replayer;
-    this.availability = availability;
-    partitions.forEach((partition, spool) -> getScheduler(partition).execute(spool::startReplays));
+  /** Returns the thread that owns the spool, and with it all state of the intake. */
+  public Scheduler getOwner() {
+    return threads.owner();
   }
 
-  /** Completes with true after fsync, or with false at {@code limit} or if the disk fails. */
-  public CompletableFuture<Boolean> appendPackets(
-      Partition partition, List<byte[]> packets, Limit limit) {
-
-    return hasRoom(partition, packets, limit)
-        ? getPartition(partition).appendPackets(packets)
-        : CompletableFuture.completedFuture(false);
+  /** Completes with true after fsync, or with false if the disk fails or is blocked. */
+  public CompletableFuture<Boolean> appendPackets(Partition partition, List<KeyedPacket> packets) {
+    return getPartition(partition).appendPackets(packets);
   }
 
-  /** Returns whether appending {@code packets} would stay within {@code limit}. */
-  public boolean hasRoom(Partition partition, List<byte[]> packets, Limit limit) {
-    if (limit == Limit.NONE) {
-      return true;
-    }
-    long byteCount = SpoolCodec.countBytes(packets);
-    long partitionBytes = getPartition(partition).getByteCount();
-    if (partition.equals(Partition.REFUSED)) {
-      return ByteBudget.hasRoom(byteCount, partitionBytes, REFUSED_DISK_FACTOR * capacityBytes);
-    }
-    long totalBytes =
-        partitions.entrySet().stream()
-            .filter(entry -> !entry.getKey().equals(Partition.REFUSED))
-            .mapToLong(entry -> entry.getValue().getByteCount())
-            .sum();
-    if (limit == Limit.DISK) {
-      return ByteBudget.hasRoom(byteCount, totalBytes, DISK_FACTOR * capacityBytes);
-    }
-    return ByteBudget.hasRoom(byteCount, totalBytes, capacityBytes)
-        || partitionBytes + byteCount <= capacityBytes / RESERVED_SHARE_DIVISOR / partitions.size();
+  /** Returns whether {@code partition} is below its limits in memory and on the disk. */
+  public boolean hasRoom(Partition partition) {
+    SpoolLog log = selectLog(partition);
+    long maxBytes = partition.isOverflow() ? OVERFLOW_FACTOR * capacityBytes : capacityBytes;
+    return log.getUnwrittenBytes() < MAX_UNWRITTEN_BYTES
+        && (log.byteCount < maxBytes
+            || getPartition(partition).getByteCount()
+                < maxBytes / RESERVED_SHARE_DIVISOR / partitions.size());
   }
 
-  /** Returns the age of the oldest file of {@code partition}, or 0. */
-  public long getAgeNanos(Partition partition) {
-    long nowNanos = scheduler.getNowNanos();
-    return streamFiles(partition).mapToLong(file -> nowNanos - file.spooledAtNanos).max().orElse(0);
+  /** Returns true only if appending the packet to the journal again would take no space. */
+  public boolean isJournaled(PacketKey key) {
+    return journal.findSegment(key) != null;
   }
 
-  /** Returns the bytes of {@code partition} that await their first replay. */
-  public long getBacklogBytes(Partition partition) {
-    PartitionSpool spool = partitions.get(partition);
-    return spool == null ? 0 : spool.getBacklogBytes();
+  /** Returns the bytes that a crash would lose now. */
+  public long getUnwrittenBytes() {
+    return journal.getUnwrittenBytes() + overflow.getUnwrittenBytes();
   }
 
-  /** See {@link #adoptedBytes}. */
-  public long getAdoptedBytes() {
-    return adoptedBytes.get();
+  public List<SpoolPartition> listNonEmptyPartitions() {
+    return partitions.stream().filter(partition -> !partition.isEmpty()).toList();
   }
 
   public boolean isEmpty() {
-    return partitions.values().stream().allMatch(partition -> partition.getByteCount() == 0);
+    return partitions.stream().allMatch(SpoolPartition::isEmpty);
   }
 
   @Override
   public void close() throws IOException {
-    resources.close();
+    threads.resources().close();
   }
 
-  Scheduler getScheduler(Partition partition) {
-    return partition.equals(Partition.REFUSED) ? refusedScheduler : scheduler;
-  }
-
-  SpoolFile createFile(Partition partition, long spooledAtMillis, long spooledAtNanos) {
-    return new SpoolFile(
-        directory, partition, nextSequence.getAndIncrement(), spooledAtMillis, spooledAtNanos);
-  }
-
-  Stream<SpoolFile> streamFiles(Partition partition) {
-    return Stream.ofNullable(partitions.get(partition))
-        .flatMap(spool -> spool.listFiles().stream());
+  private SpoolLog selectLog(Partition partition) {
+    return partition.isOverflow() ? overflow : journal;
   }
 
   private double getAgeSeconds() {
-    return partitions.keySet().stream().mapToLong(this::getAgeNanos).max().orElse(0) / 1e9;
+    return partitions.stream().mapToLong(SpoolPartition::getAgeNanos).max().orElse(0) / 1e9;
   }
 
-  private PartitionSpool getPartition(Partition partition) {
-    return partitions.computeIfAbsent(
-        partition,
-        unused -> {
-          PartitionSpool spool = new PartitionSpool(partition, this);
-          Gauge.builder("offpay.gateway.spool.size", spool::getByteCount)
-              .baseUnit("bytes")
-              .tag("partition", partition.toString())
-              .register(registry);
-          return spool;
-        });
+  private SpoolPartition getPartition(Partition partition) {
+    return partitionsById.computeIfAbsent(partition, this::createPartition);
   }
 
-  private static void stopThreads(List<ScheduledExecutorService> threads, DirectoryLock lock)
+  private SpoolPartition createPartition(Partition id) {
+    SpoolPartition partition =
+        new SpoolPartition(id, selectLog(id), getOwner(), () -> createFile(id));
+    partitions.add(partition);
+    Gauge.builder("offpay.gateway.spool.size", partition::getByteCount)
+        .baseUnit("bytes")
+        .tag("partition", id.toString())
+        .register(registry);
+    return partition;
+  }
+
+  private SpoolFile createFile(Partition partition) {
+    long nowMillis = getOwner().getWallClockTime().toEpochMilli();
+    return new SpoolFile(directory, partition, nextSequence++, nowMillis, getOwner().getNowNanos());
+  }
+
+  private static void stopThreads(List<ScheduledExecutorService> executors, DirectoryLock lock)
       throws IOException {
-    threads.forEach(ScheduledExecutorService::shutdownNow);
+    executors.forEach(ScheduledExecutorService::shutdownNow);
     try (lock) {
-      for (ScheduledExecutorService thread : threads) {
-        thread.awaitTermination(5, TimeUnit.SECONDS);
+      for (ScheduledExecutorService executor : executors) {
+        executor.awaitTermination(5, TimeUnit.SECONDS);
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

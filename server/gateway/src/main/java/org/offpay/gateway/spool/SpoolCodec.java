@@ -16,23 +16,18 @@ import org.offpay.protocol.encoding.MalformedMessageException;
  * stored a time in the unused field. Format 2 lacks it, and the length in a node's file includes
  * it. Format 1 is {@code 1 count:u16 (length:u16 packet)* crc32c:u32}.
  */
-final class SpoolCodec {
+public final class SpoolCodec {
   private static final int FRAME_BYTES = Integer.BYTES + Short.BYTES;
   static final int RECORD_HEADER_BYTES = FRAME_BYTES + Long.BYTES;
   private static final int FORMAT_1_HEADER_BYTES = 3;
 
   /** The readable packets of a file. */
-  record Content(List<byte[]> packets, boolean isDamaged) {}
+  public record Content(List<byte[]> packets, boolean isDamaged) {}
 
   /** The length of a record in a node's file has 16 bits. */
   static final int MAX_COPIED_PACKET_BYTES = Character.MAX_VALUE - Long.BYTES;
 
   private SpoolCodec() {}
-
-  /** Returns the size of {@code packets} in format 3. */
-  static int countBytes(List<byte[]> packets) {
-    return packets.stream().mapToInt(packet -> RECORD_HEADER_BYTES + packet.length).sum();
-  }
 
   static byte[] encodeFormat3(List<byte[]> packets) {
     return encodeFrames(addUnusedField(packets), Long.BYTES);
@@ -46,11 +41,11 @@ final class SpoolCodec {
     return decodeFrames(content, 0);
   }
 
-  static byte[] encodeCopies(List<byte[]> packets) {
+  public static byte[] encodeCopies(List<byte[]> packets) {
     return encodeFrames(addUnusedField(packets), 0);
   }
 
-  static Content decodeCopies(byte[] content) {
+  public static Content decodeCopies(byte[] content) {
     return removeUnusedField(decodeFrames(content, 0));
   }
 
@@ -105,7 +100,7 @@ final class SpoolCodec {
 
   /**
    * Format 1 cannot locate damage. But a packet authenticates itself, so a damaged file yields
-   * everything that is framed like one, and the pipeline rejects what is not.
+   * everything that is framed like one, and the intake rejects what is not.
    */
   static Content decodeFormat1(byte[] content) {
     try {

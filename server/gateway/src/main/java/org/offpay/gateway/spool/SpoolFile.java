@@ -9,7 +9,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -20,12 +22,12 @@ import org.offpay.io.DurableFiles;
 
 /**
  * A file of sealed packets, named {@code partition_sequence_spooledAtMillis_v3.spool}. A name of
- * format 1 lacks the version. Only its partition's thread changes it.
+ * format 1 lacks the version. Only the disk's thread uses it after its creation.
  */
 class SpoolFile {
   private static final Pattern NAME =
       Pattern.compile(
-          "(shard-\\d{1,5}|unconfirmed|unopened|refused)_(\\d{1,18})_(\\d{1,18})(_v[23])?\\.spool");
+          "((?:shard|refused)-\\d{1,5}|unconfirmed|unopened|refused)_(\\d{1,18})_(\\d{1,18})(_v[23])?\\.spool");
 
   final Partition partition;
   final long sequence;
@@ -34,13 +36,8 @@ class SpoolFile {
   /** {@link #spooledAtMillis} in monotonic time. */
   final long spooledAtNanos;
 
-  volatile long byteCount;
-
-  /** The replays that have left this file in place. */
-  volatile int failedReplayCount;
-
-  /** Applies only after a failed replay. */
-  long nextReplayNanos;
+  long byteCount;
+  boolean isDamageReported;
 
   private boolean hasUnreadBytes;
   private final CRC32C appendedChecksum = new CRC32C();
@@ -89,10 +86,13 @@ class SpoolFile {
   }
 
   /** Appends with fsync, and creates the file if it is new. */
-  void appendPackets(List<byte[]> packets) throws IOException {
-    byte[] records = SpoolCodec.encodeFormat3(packets);
+  void appendPackets(List<KeyedPacket> packets) throws IOException {
+    if (packets.isEmpty()) {
+      return;
+    }
+    byte[] records = SpoolCodec.encodeFormat3(KeyedPacket.listBytes(packets));
     long previousByteCount = byteCount;
-    if (previousByteCount == 0) {
+    if (previousByteCount == 0 || Files.notExists(path)) {
       DurableFiles.write(path, records);
     } else {
       Files.write(path, records, StandardOpenOption.APPEND);
@@ -102,23 +102,23 @@ class SpoolFile {
     byteCount = previousByteCount + records.length;
   }
 
+  /** Appends those of {@code packets}, all appended before, whose records are damaged. */
+  void restorePackets(List<KeyedPacket> packets) throws IOException {
+    if (!packets.isEmpty() && !verifyChecksum()) {
+      Set<PacketKey> intactKeys = new HashSet<>();
+      readContent().packets().forEach(packet -> intactKeys.add(PacketKey.compute(packet)));
+      appendPackets(packets.stream().filter(packet -> !intactKeys.contains(packet.key())).toList());
+    }
+  }
+
   /** Returns whether the file holds exactly what this process has appended to it. */
-  boolean verifyChecksum() {
+  private boolean verifyChecksum() {
     try {
       byte[] content = Files.readAllBytes(path);
       return Checksums.computeCrc32c(content, 0, content.length)
           == (int) appendedChecksum.getValue();
     } catch (IOException e) {
       return false;
-    }
-  }
-
-  /** Returns no packets after an I/O error, whose handling is left to the replay. */
-  List<byte[]> peekPackets() {
-    try {
-      return decodeContent(Files.readAllBytes(path)).packets();
-    } catch (IOException e) {
-      return List.of();
     }
   }
 

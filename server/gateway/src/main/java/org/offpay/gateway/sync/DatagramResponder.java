@@ -103,10 +103,8 @@ final class DatagramResponder {
           sender.accept(token.encryptResponse(cipher, random, datagram, response));
         };
     ByteBudget.Lease lease =
-        !request.packets().isEmpty() && service.isLagging()
-            ? null
-            : budget.tryReserve(
-                request.packets().isEmpty() ? WorkClass.READ : WorkClass.UPLOAD, datagram.length);
+        budget.tryReserve(
+            request.packets().isEmpty() ? WorkClass.READ : WorkClass.UPLOAD, datagram.length);
     if (lease == null) {
       reply.accept(service.refuseRequest(request));
       return Handling.REFUSED;

@@ -1,6 +1,7 @@
 package org.offpay.gateway.sync;
 
 import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
 import org.offpay.api.ApiException;
 import org.offpay.api.ErrorCode;
 import org.offpay.api.Problem;
@@ -15,6 +16,7 @@ import org.offpay.gateway.http.UploadHandler;
 import org.offpay.protocol.encoding.MalformedMessageException;
 import org.offpay.protocol.sync.SyncRequest;
 import org.offpay.protocol.sync.SyncResponse;
+import org.offpay.protocol.upload.RefusalScope;
 import org.offpay.protocol.upload.UploadCodec;
 import org.offpay.protocol.upload.UploadResult;
 
@@ -70,7 +72,8 @@ final class SyncRequestHandler implements RequestHandler {
   @Override
   public ServerResponse createRefusal(Problem problem) {
     return problem.hasCode(ErrorCode.OVERLOADED)
-        ? createError(problem, service.scheduleRetry(UploadCodec.MAX_PACKET_COUNT))
+        ? createError(
+            problem, service.scheduleRetry(UploadCodec.MAX_PACKET_COUNT), RefusalScope.GATEWAY)
         : ServerResponse.ofProblem(problem);
   }
 
@@ -83,7 +86,7 @@ final class SyncRequestHandler implements RequestHandler {
     boolean isRefused = answer.retryAfterSeconds() > 0 || request.packets().isEmpty();
     if (isRefused && answer.results().stream().allMatch(UploadResult.Undecided.RETRY::equals)) {
       if (!request.packets().isEmpty()) {
-        return createError(OVERLOAD, answer.retryAfterSeconds());
+        return createError(OVERLOAD, answer.retryAfterSeconds(), answer.refusalScope());
       }
       if (problem != null
           && new ApiException(problem).isRetryable()
@@ -99,8 +102,8 @@ final class SyncRequestHandler implements RequestHandler {
     return answer.section().status() != null || service.lacksBankInfo(request);
   }
 
-  private static ServerResponse createError(Problem problem, long retryAfterSeconds) {
-    return ServerResponse.ofProblem(problem)
-        .withHeader(ServerResponse.RETRY_AFTER, Long.toString(retryAfterSeconds));
+  private static ServerResponse createError(
+      Problem problem, long retryAfterSeconds, @Nullable RefusalScope scope) {
+    return UploadHandler.addRetryAfter(ServerResponse.ofProblem(problem), retryAfterSeconds, scope);
   }
 }

@@ -6,7 +6,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -23,19 +22,23 @@ import org.offpay.banking.BankContext;
 import org.offpay.banking.BankOperations;
 import org.offpay.banking.SectionReader;
 import org.offpay.crypto.keyring.OnlineKeys;
+import org.offpay.gateway.budget.ByteBudget;
 import org.offpay.gateway.http.ServerRequest;
 import org.offpay.gateway.http.UploadLatency;
-import org.offpay.gateway.packets.PacketPipeline;
+import org.offpay.gateway.packets.Intake;
 import org.offpay.gateway.packets.RequestVerifier;
+import org.offpay.gateway.packets.UploadAnswer;
 import org.offpay.gateway.peers.GatewayAdvice;
 import org.offpay.protocol.crypto.SignatureWithHint;
 import org.offpay.protocol.sync.DatagramToken;
+import org.offpay.protocol.sync.SyncExtensions;
 import org.offpay.protocol.sync.SyncHoldings;
 import org.offpay.protocol.sync.SyncRefusal;
 import org.offpay.protocol.sync.SyncRequest;
 import org.offpay.protocol.sync.SyncResponse;
 import org.offpay.protocol.sync.SyncSection;
 import org.offpay.protocol.sync.TokenKeys;
+import org.offpay.protocol.upload.RefusalScope;
 import org.offpay.protocol.upload.UploadResult;
 
 /** Decides a sync request's packets, answers its section, and issues tokens. Thread-safe. */
@@ -47,7 +50,8 @@ public final class SyncService {
   private static final long MAX_VERDICT_DELAY_MILLIS = 1_000;
 
   private final BankOperations bank;
-  private final PacketPipeline pipeline;
+  private final Intake intake;
+  private final ByteBudget budget;
   private final RequestVerifier verifier;
   private final UploadLatency latency;
   private final GatewayAdvice advice = new GatewayAdvice();
@@ -61,26 +65,20 @@ public final class SyncService {
   record Answer(
       List<UploadResult> results,
       long retryAfterSeconds,
+      @Nullable RefusalScope refusalScope,
       SectionAnswer section,
       CompletableFuture<?> reads) {}
 
-  private record Upload(List<UploadResult> results, long retryAfterSeconds) {
-    static final Upload EMPTY = new Upload(List.of(), 0);
-
-    boolean isRefused() {
-      return retryAfterSeconds > 0
-          && results.stream().allMatch(UploadResult.Undecided.RETRY::equals);
-    }
-  }
-
   public SyncService(
       BankOperations bank,
-      PacketPipeline pipeline,
+      Intake intake,
+      ByteBudget budget,
       RequestVerifier verifier,
       MeterRegistry registry) {
     latency = new UploadLatency(registry);
     this.bank = bank;
-    this.pipeline = pipeline;
+    this.intake = intake;
+    this.budget = budget;
     this.verifier = verifier;
   }
 
@@ -92,19 +90,14 @@ public final class SyncService {
     return bank.context().getKeys();
   }
 
-  /** See {@link PacketPipeline#prepareStop}. */
+  /** See {@link Intake#prepareStop}. */
   void prepareStop() {
-    pipeline.prepareStop();
+    intake.prepareStop();
   }
 
-  /** See {@link PacketPipeline#isLagging}. */
-  boolean isLagging() {
-    return pipeline.isLagging();
-  }
-
-  /** See {@link PacketPipeline#getBatchDelayNanos}. */
+  /** See {@link Intake#getBatchDelayNanos}. */
   long getBatchDelayNanos(long leadNanos) {
-    return pipeline.getBatchDelayNanos(leadNanos);
+    return intake.getBatchDelayNanos(leadNanos);
   }
 
   /**
@@ -119,7 +112,7 @@ public final class SyncService {
       @Nullable DatagramToken token,
       @Nullable ServerRequest http,
       ScheduledExecutorService loop) {
-    CompletableFuture<Upload> upload = submitPackets(request.packets(), http);
+    CompletableFuture<UploadAnswer> upload = submitPackets(request.packets(), http);
     SyncSection section = request.section();
     if (section == null) {
       return upload.thenApply(done -> createAnswer(done, SectionAnswer.NONE, upload));
@@ -133,7 +126,7 @@ public final class SyncService {
     CompletableFuture<SectionAnswer> timely = new CompletableFuture<>();
     // Over HTTPS, a refusal of all packets is an error status, which has no section.
     BooleanSupplier isAbandoned =
-        () -> timely.isDone() || (token == null && upload.getNow(Upload.EMPTY).isRefused());
+        () -> timely.isDone() || (token == null && upload.getNow(UploadAnswer.EMPTY).isRefused());
 
     CompletableFuture<SectionAnswer> reads =
         bank.policies()
@@ -156,7 +149,7 @@ public final class SyncService {
       CompletableFuture<SectionAnswer> answer,
       CompletableFuture<?> upload,
       ScheduledExecutorService loop) {
-    limitWait(answer, PacketPipeline.DEFAULT_TIMEOUT_MILLIS, loop);
+    limitWait(answer, Intake.DEFAULT_TIMEOUT_MILLIS, loop);
     upload.thenRun(() -> limitWait(answer, MAX_VERDICT_DELAY_MILLIS, loop));
   }
 
@@ -164,7 +157,7 @@ public final class SyncService {
       SyncRequest request,
       SectionReader reader,
       boolean isHttps,
-      CompletableFuture<Upload> upload,
+      CompletableFuture<UploadAnswer> upload,
       BooleanSupplier isAbandoned) {
     if (!hasBankInfo()) {
       return completedFuture(SectionAnswer.refuse(BankContext.UNCONFIRMED));
@@ -173,27 +166,24 @@ public final class SyncService {
     // lacks the bank's terms has planned its load under others.
     boolean isCurrent = !lacksBankInfo(request);
     LoadTask loadTask = isHttps && isCurrent ? LoadTask.tryStart(bank, verifier, request) : null;
-    return new SectionTask(reader, request, loadTask, isCurrent, pipeline.getBudget(), isAbandoned)
-        .run(upload);
+    return new SectionTask(reader, request, loadTask, isCurrent, budget, isAbandoned).run(upload);
   }
 
   /** Answers a request for which the byte budget has no room. */
   Answer refuseRequest(SyncRequest request) {
-    int packetCount = request.packets().size();
-    return new Answer(
-        Collections.nCopies(packetCount, UploadResult.Undecided.RETRY),
-        scheduleRetry(packetCount),
+    return createAnswer(
+        intake.refuseUpload(request.packets()),
         request.section() == null
             ? SectionAnswer.NONE
             : SectionAnswer.refuse(Problem.of(ErrorCode.OVERLOADED, "the gateway lacks capacity")),
-        completedFuture(Upload.EMPTY));
+        completedFuture(UploadAnswer.EMPTY));
   }
 
   /**
    * Returns the seconds after which a phone may return with {@code packetCount} refused packets.
    */
   long scheduleRetry(int packetCount) {
-    return pipeline.refuseUpload(packetCount);
+    return intake.scheduleRetry(packetCount);
   }
 
   SyncResponse createResponse(SyncRequest request, @Nullable DatagramToken token, Answer answer) {
@@ -214,17 +204,22 @@ public final class SyncService {
                     section.problem(),
                     section.load())
                 .encode();
-    return new SyncResponse(
-            info.map(BankInfo::version).orElse(0L),
-            (int) Math.max(answer.retryAfterSeconds(), isOverloaded ? 1 : 0),
-            answer.results(),
-            issueTokens(request.tokenCount(), token),
-            refusal,
-            section.status(),
-            section.balance(),
-            updates)
-        .withVersionOf(request)
-        .withAvoidedGateways(advice.getAvoidedMask());
+    SyncResponse response =
+        new SyncResponse(
+                info.map(BankInfo::version).orElse(0L),
+                (int) Math.max(answer.retryAfterSeconds(), isOverloaded ? 1 : 0),
+                answer.results(),
+                issueTokens(request.tokenCount(), token),
+                refusal,
+                section.status(),
+                section.balance(),
+                updates)
+            .withVersionOf(request)
+            .withAvoidedGateways(advice.getAvoidedMask());
+    RefusalScope scope = answer.refusalScope();
+    return scope == null
+        ? response
+        : response.withExtension(SyncExtensions.Tag.REFUSAL_SCOPE, scope.encodeExtension());
   }
 
   boolean lacksBankInfo(SyncRequest request) {
@@ -232,8 +227,9 @@ public final class SyncService {
   }
 
   private static Answer createAnswer(
-      Upload upload, SectionAnswer section, CompletableFuture<?> reads) {
-    return new Answer(upload.results(), upload.retryAfterSeconds(), section, reads);
+      UploadAnswer upload, SectionAnswer section, CompletableFuture<?> reads) {
+    return new Answer(
+        upload.results(), upload.retryAfterSeconds(), upload.refusalScope(), section, reads);
   }
 
   private static void limitWait(
@@ -246,41 +242,20 @@ public final class SyncService {
     }
   }
 
-  private CompletableFuture<Upload> submitPackets(
+  private CompletableFuture<UploadAnswer> submitPackets(
       List<byte[]> packets, @Nullable ServerRequest http) {
     if (packets.isEmpty()) {
-      return completedFuture(Upload.EMPTY);
+      return completedFuture(UploadAnswer.EMPTY);
     }
     long startNanos = System.nanoTime();
-    CompletableFuture<Upload> upload = new CompletableFuture<>();
-    pipeline.submitUpload(
+    CompletableFuture<UploadAnswer> upload = new CompletableFuture<>();
+    intake.submitUpload(
         packets,
-        new PacketPipeline.Sender() {
-          @Override
-          public void handleResults(List<UploadResult> results, long retryAfterSeconds) {
-            latency.recordUpload(startNanos, results);
-            advice.recordServiceTime(System.nanoTime() - startNanos);
-            upload.complete(new Upload(results, retryAfterSeconds));
-          }
-
-          @Override
-          public boolean isConnected() {
-            return http == null || http.isConnected();
-          }
-
-          @Override
-          public void watchRefusal(int byteCount, Runnable unreadHandler) {
-            if (http != null) {
-              http.watchRefusal(byteCount, unreadHandler);
-            }
-          }
-
-          @Override
-          public long getTimeoutMillis() {
-            return http == null
-                ? DATAGRAM_TIMEOUT_MILLIS
-                : PacketPipeline.Sender.super.getTimeoutMillis();
-          }
+        http == null ? DATAGRAM_TIMEOUT_MILLIS : Intake.DEFAULT_TIMEOUT_MILLIS,
+        answer -> {
+          latency.recordUpload(startNanos, answer.results());
+          advice.recordServiceTime(System.nanoTime() - startNanos);
+          upload.complete(answer);
         });
     return upload;
   }

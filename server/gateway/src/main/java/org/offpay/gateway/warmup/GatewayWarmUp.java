@@ -25,9 +25,9 @@ import org.offpay.gateway.budget.ByteBudget;
 import org.offpay.gateway.http.Listeners;
 import org.offpay.gateway.http.Route;
 import org.offpay.gateway.http.UploadHandler;
+import org.offpay.gateway.packets.Intake;
 import org.offpay.gateway.packets.LedgerCluster;
 import org.offpay.gateway.packets.PacketCrypto;
-import org.offpay.gateway.packets.PacketPipeline;
 import org.offpay.gateway.packets.RequestVerifier;
 import org.offpay.gateway.routes.JsonApi;
 import org.offpay.gateway.spool.Spool;
@@ -80,17 +80,16 @@ public record GatewayWarmUp(
         JsonApi api =
             new JsonApi(ledger, watchKeys(ledger, keys)::getValue, CRYPTO, verifier, credentials);
         Spool spool = Spool.open(directory, 0, registry);
-        PacketPipeline pipeline =
-            new PacketPipeline(
+        Intake intake =
+            new Intake(
                 new LedgerCluster(ledger, watchKeys(ledger, keys)),
                 workers,
                 PacketCrypto.REAL,
                 spool,
                 (partition, packets) -> CompletableFuture.completedFuture(false),
-                ByteBudget.createForHeap(),
                 CACHE_CAPACITY,
                 registry);
-        PublicPort port = openPort(pipeline, api, verifier, registry);
+        PublicPort port = openPort(intake, api, verifier, registry);
         WarmUpClient client =
             new WarmUpClient(
                 new Address(FREE_PORT.host(), port.getHttpsListener().getPort()),
@@ -110,16 +109,17 @@ public record GatewayWarmUp(
   }
 
   private PublicPort openPort(
-      PacketPipeline pipeline, JsonApi api, RequestVerifier verifier, MeterRegistry registry)
+      Intake intake, JsonApi api, RequestVerifier verifier, MeterRegistry registry)
       throws IOException {
     List<Route> routes = new ArrayList<>(api.listPublicRoutes());
-    routes.add(UploadHandler.createRoute(pipeline, registry));
+    routes.add(UploadHandler.createRoute(intake, registry));
+    ByteBudget budget = ByteBudget.createForHeap();
     return new PublicPort(
         listeners,
         FREE_PORT,
-        new SyncService(api.getOperations(), pipeline, verifier, registry),
+        new SyncService(api.getOperations(), intake, budget, verifier, registry),
         routes,
-        ByteBudget.createForHeap(),
+        budget,
         registry);
   }
 

@@ -2,7 +2,7 @@ package org.offpay.gateway.http;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.offpay.gateway.packets.PipelineFixture.waitUntil;
+import static org.offpay.gateway.packets.IntakeFixture.waitUntil;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -13,6 +13,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -39,12 +40,12 @@ import org.offpay.cluster.config.Address;
 import org.offpay.gateway.budget.ByteBudget;
 import org.offpay.gateway.budget.WorkClass;
 import org.offpay.gateway.packets.FakeCluster;
-import org.offpay.gateway.packets.PipelineFixture;
-import org.offpay.gateway.simulation.VirtualScheduler;
-import org.offpay.gateway.spool.Partition;
-import org.offpay.protocol.PacketHeader;
+import org.offpay.gateway.packets.IntakeFixture;
+import org.offpay.gateway.packets.PacketCrypto;
+import org.offpay.gateway.spool.Spool;
 import org.offpay.protocol.upload.UploadCodec;
 import org.offpay.protocol.upload.UploadResult;
+import org.offpay.transport.Scheduler;
 
 @Timeout(120)
 class UploadHandlerTest {
@@ -59,19 +60,19 @@ class UploadHandlerTest {
   private final AtomicLong clockNanos = new AtomicLong();
   private final ByteBudget budget = new ByteBudget(64 << 20, clockNanos::get);
   private FakeCluster cluster;
-  private PipelineFixture gateway;
+  private IntakeFixture gateway;
   private HttpListener listener;
   private int port;
 
   @BeforeEach
   void startServer(@TempDir Path directory) throws IOException {
-    startServer(directory, new FakeCluster(directory));
+    cluster = new FakeCluster(directory);
+    startServer(new IntakeFixture(cluster, directory, 4 << 20));
   }
 
-  private void startServer(Path directory, FakeCluster newCluster) throws IOException {
-    cluster = newCluster;
-    gateway = new PipelineFixture(cluster, directory, 4 << 20);
-    Route route = UploadHandler.createRoute(gateway.pipeline, gateway.registry);
+  private void startServer(IntakeFixture newGateway) throws IOException {
+    gateway = newGateway;
+    Route route = UploadHandler.createRoute(gateway.intake, gateway.registry);
     ListenerOptions options =
         new ListenerOptions("test", new Address(HOST, 0), Optional.empty(), 100, budget);
     listener =
@@ -80,7 +81,6 @@ class UploadHandlerTest {
             List.of(route, new Route("PUT", "/slow", 33_000, slowRequests::add)),
             eventLoops,
             gateway.registry);
-    listener.refuseConnectionsWhile(gateway.pipeline::isBacklogFull);
     port = listener.getPort();
   }
 
@@ -160,29 +160,6 @@ class UploadHandlerTest {
     waitUntil(() -> cluster.decisions.size() == 10);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void post_clientLeavesAfterRefusal_hasPriorityOfHangUpUnlessItSentAnotherRequest(
-      boolean sendsAnotherRequest) throws Exception {
-    CompletableFuture<Void> overload = gateway.overloadWorkers();
-    byte[] body = UploadCodec.encodeRequest(cluster.createPackets(0, 3));
-    try (RawClient phone = new RawClient(openSocket())) {
-      assertThat(phone.writePost("/v1/packets", body.length, body).readResponse().status())
-          .isEqualTo(429);
-      if (sendsAnotherRequest) {
-        phone.writeGet("/absent").readResponse();
-      }
-      phone.closeOutput();
-      assertThat(phone.isClosedByServer()).isTrue();
-    }
-    // The event loop answers this only after it has handled the close.
-    postChunked(UploadCodec.encodeRequest(List.of()));
-
-    long backlogBytes = gateway.spool.getBacklogBytes(Partition.UNOPENED);
-    overload.complete(null);
-    assertThat(backlogBytes / PacketHeader.PACKET_LENGTH).isEqualTo(sendsAnotherRequest ? 0 : 3);
-  }
-
   @Test
   void post_overloaded_returns429WithRetryAfter() throws Exception {
     CompletableFuture<Void> overload = gateway.overloadWorkers();
@@ -191,6 +168,7 @@ class UploadHandlerTest {
     overload.complete(null);
     assertThat(response.statusCode()).isEqualTo(429);
     assertThat(response.headers().firstValue("Retry-After")).contains("1");
+    assertThat(response.headers().firstValue("Offpay-Refusal")).contains("gateway");
   }
 
   @Test
@@ -199,7 +177,11 @@ class UploadHandlerTest {
     // Its time stands still, because every 100 ms another slot with a delay of 1 s would open.
     listener.close();
     gateway.close();
-    startServer(directory, new FakeCluster(directory, new VirtualScheduler()));
+    Scheduler stoppedTime = new StoppedClock(cluster.getShardClient().getScheduler());
+    Spool.Threads threads = new Spool.Threads(stoppedTime, stoppedTime, stoppedTime, () -> {});
+    startServer(
+        new IntakeFixture(
+            cluster, PacketCrypto.REAL, registry -> new Spool(directory, 0, registry, threads)));
     assertThat(
             Stream.generate(() -> budget.tryReserve(WorkClass.UPLOAD, 0))
                 .takeWhile(Objects::nonNull))
@@ -207,7 +189,7 @@ class UploadHandlerTest {
     byte[] body = UploadCodec.encodeRequest(cluster.createPackets(0, 1));
 
     HttpResponse<byte[]> first = postChunked(body);
-    IntStream.range(0, 2_000).forEach(unused -> gateway.pipeline.refuseUpload(64));
+    IntStream.range(0, 2_000).forEach(unused -> gateway.intake.scheduleRetry(64));
     HttpResponse<byte[]> second = postChunked(body);
 
     assertThat(List.of(first.statusCode(), second.statusCode())).containsOnly(429);
@@ -306,33 +288,55 @@ class UploadHandlerTest {
   }
 
   @Test
-  void connect_backlogOfHungUpClientsIsFull_isClosedUntilBacklogSettles() throws Exception {
+  void connect_backlogOfHungUpClients_isServedAndBacklogSettles() throws Exception {
     CompletableFuture<Void> overload = gateway.overloadWorkers();
     sendAndHangUp(cluster.createPackets(0, UploadCodec.MAX_PACKET_COUNT));
     sendAndHangUp(cluster.createPackets(1, UploadCodec.MAX_PACKET_COUNT));
-    waitUntil(gateway.pipeline::isBacklogFull);
+    waitUntil(() -> gateway.getUploadCount("refused") == 2 * UploadCodec.MAX_PACKET_COUNT);
 
-    assertThat(openSocket().getInputStream().read()).isEqualTo(-1);
-    assertThat(
-            gateway
-                .registry
-                .get("offpay.gateway.connections.dropped")
-                .tag("reason", "overload")
-                .counter()
-                .count())
-        .isEqualTo(1);
-    try (Socket otherClient =
-        new Socket(HOST, port, InetAddress.getByAddress(new byte[] {127, 0, 0, 2}), 0)) {
-      otherClient.getOutputStream().write("GET / HTTP/1.0\r\n\r\n".getBytes(US_ASCII));
-      assertThat(otherClient.getInputStream().readNBytes(12))
-          .asString(US_ASCII)
-          .isEqualTo("HTTP/1.1 404");
-    }
+    assertThat(postChunked(UploadCodec.encodeRequest(List.of())).statusCode()).isEqualTo(200);
 
     overload.complete(null);
     waitUntil(() -> cluster.decisions.size() == 2 * UploadCodec.MAX_PACKET_COUNT);
-    waitUntil(() -> !gateway.pipeline.isBacklogFull());
-    assertThat(postChunked(UploadCodec.encodeRequest(List.of())).statusCode()).isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void post_pipelinedBehindSlowRequestAndClientLeaves_settlesAfterThatRequest(boolean isReset)
+      throws Exception {
+    byte[] body = UploadCodec.encodeRequest(cluster.createPackets(0, 20));
+    Socket socket = openSocket();
+    String slowHead = "PUT /slow HTTP/1.1\r\nHost: localhost\r\nContent-Length: 0\r\n\r\n";
+    socket.getOutputStream().write(slowHead.getBytes(US_ASCII));
+    ServerRequest slowRequest = slowRequests.take();
+    writeRequest(socket, body.length, body);
+    // The event loop answers this only after it has read what the socket had received.
+    postChunked(UploadCodec.encodeRequest(List.of()));
+    socket.setSoLinger(isReset, 0);
+    socket.close();
+    postChunked(UploadCodec.encodeRequest(List.of()));
+    assertThat(cluster.decisions).isEmpty();
+
+    slowRequest.sendResponse(ServerResponse.ofContent("text/plain", new byte[0]));
+
+    waitUntil(() -> cluster.decisions.size() == 20);
+  }
+
+  private record StoppedClock(Scheduler thread) implements Scheduler {
+    @Override
+    public long getNowNanos() {
+      return 0;
+    }
+
+    @Override
+    public Instant getWallClockTime() {
+      return Instant.EPOCH;
+    }
+
+    @Override
+    public void scheduleTask(Runnable task, long delayNanos) {
+      thread.scheduleTask(task, delayNanos);
+    }
   }
 
   /** This takes 0.3 s, in which the same event loop reads what earlier clients have sent. */

@@ -8,7 +8,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class RetryAfterSchedulerTest {
-  private final RetryAfterScheduler schedule = new RetryAfterScheduler(0);
+  private final RetryAfterScheduler schedule = new RetryAfterScheduler(0, 5_000);
 
   @Test
   void scheduleRetry_growingBacklog_growsToLimitAndResetsAfterwards() {

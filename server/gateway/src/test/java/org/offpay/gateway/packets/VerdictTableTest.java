@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.offpay.gateway.spool.PacketKey;
 import org.offpay.protocol.Protocol;
 import org.offpay.protocol.Verdict;
 

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.offpay.gateway.packets.Intake;
 import org.offpay.gateway.simulation.SimulatedPhones.Payment;
 import org.offpay.gateway.simulation.SimulatedPhones.Promise;
 import org.offpay.ledger.api.Decision;
@@ -46,7 +47,7 @@ class FlowControlSimulationTest {
     "100000,5000,5",
     "100000,5000,10"
   })
-  void overload_limitedByGatewayOrShard_keepsGoodputAndSpoolsNothing(
+  void overload_limitedByGatewayOrShard_keepsGoodputAndPromisesNothing(
       int gatewayRate, int shardRate, int factor) {
     int capacity = Math.min(gatewayRate, shardRate);
     shard.paymentsPerSecond = shardRate;
@@ -57,6 +58,70 @@ class FlowControlSimulationTest {
     assertThat(region.phones.refusedCount).isPositive();
     assertThat(region.phones.openPromises).isEmpty();
     assertThat(region.runLoad(0, 6)).as("the rate of retries alone").isGreaterThan(0.9 * capacity);
+  }
+
+  @Test
+  void oneOfManyShardsSaturated_phonesTouchMostShards_othersKeepTheirLatencyAndRate() {
+    region = new SimulatedRegion(directory, 12, new Random(SEED));
+    region.shards.get(0).paymentsPerSecond = 1_000;
+    region.phones.disconnectFraction = 0.1;
+    region.addGateways(3, FAST_GATEWAY_RATE);
+    region.runLoad(24_000, 12);
+    int firstId = region.phones.payments.size();
+    int initialCount = region.shards.get(0).decidedAtMillisById.size();
+
+    region.runLoad(24_000, 8);
+
+    assertThat(region.shards.get(0).decidedAtMillisById.size() - initialCount).isGreaterThan(7_200);
+    assertThat(region.gateways)
+        .allMatch(gateway -> gateway.getMetric("refusals", "scope", "gateway") == 0);
+    assertThat(
+            region.phones.payments.subList(firstId, firstId + 150_000).stream()
+                .filter(payment -> payment.shard > 0)
+                .mapToLong(
+                    payment ->
+                        region.shards.get(payment.shard).decidedAtMillisById.get(payment.id)
+                            - payment.createdMillis)
+                .max()
+                .orElseThrow())
+        .isLessThan(200);
+  }
+
+  /** Without the priority of returning packets, a third of them would still wait. */
+  @ParameterizedTest
+  @CsvSource({"2000,400000", "100000,2000"})
+  void lastingOverload_phonesReturnToTheirGateway_oldOnesAreServedFirst(
+      int gatewayRate, int shardRate) {
+    shard.paymentsPerSecond = shardRate;
+    region.phones.readsRefusalScope = true;
+    region.addGateways(1, gatewayRate);
+    region.runLoad(6_000, 10);
+    List<Payment> earlyPayments = List.copyOf(region.phones.payments);
+
+    // They need 30 s of the capacity, in at most three attempts that are 27 s apart.
+    region.runLoad(6_000, 65);
+
+    assertThat(earlyPayments.stream().filter(payment -> !region.isDecided(payment)).count())
+        .isLessThan(earlyPayments.size() / 100);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10000,400000,1", "100000,10000,1", "100000,2500,4"})
+  void overloadEnds_everyPhoneHasHungUp_overflowLogDrainsAtCapacity(
+      int gatewayRate, int shardRate, int shardCount) {
+    region = new SimulatedRegion(directory, shardCount, new Random(SEED));
+    region.shards.forEach(each -> each.paymentsPerSecond = shardRate);
+    region.phones.disconnectFraction = 1;
+    region.addGateways(1, gatewayRate);
+
+    // 20 s of the capacity.
+    region.runLoad(50_000, 4);
+    region.runLoad(0, 21);
+
+    assertThat(region.phones.refusedHangUpCount).isGreaterThan(100_000);
+    assertThat(
+            region.phones.payments.stream().filter(payment -> !region.isDecided(payment)).count())
+        .isZero();
   }
 
   @Test
@@ -115,16 +180,19 @@ class FlowControlSimulationTest {
 
   @ParameterizedTest
   @CsvSource({"0,0,0", "1,150000,250000"})
-  void stalledDisk_saturatedLeaderAnswersProbes_spoolsBacklogOnlyOfDisconnectedPhones(
-      double disconnectFraction, long minSpooledCount, long maxSpooledCount) {
+  void stalledDisk_saturatedLeaderAnswersProbes_keepsHangUpsAndAdmitsFew(
+      double disconnectFraction, long minKeptCount, long maxKeptCount) {
     shard.paymentsPerSecond = 5_000;
     region.addGateways(4, FAST_GATEWAY_RATE);
     region.runLoad(10_000, 5);
+
     shard.commitMillis = 30_000;
     region.phones.disconnectFraction = disconnectFraction;
     region.runLoad(10_000, 20);
 
-    assertThat(countUndecidedSpooled()).isBetween(minSpooledCount, maxSpooledCount);
+    assertThat(countUndecidedSpooled() + region.phones.refusedHangUpCount)
+        .isBetween(minKeptCount, maxKeptCount);
+    assertThat(countUndecidedSpooled()).isLessThan(4L * shard.paymentsPerSecond);
   }
 
   @Test
@@ -146,38 +214,41 @@ class FlowControlSimulationTest {
   }
 
   @Test
-  void overload_gatewayDiesWithBacklogOfHangUps_otherSettlesThemWithin30Seconds() {
+  void slowShard_gatewayDiesWithAdmittedHangUps_otherSettlesThemWithin30SecondsOfOverload() {
+    shard.paymentsPerSecond = 1_000;
     region.phones.disconnectFraction = 0.1;
-    region.addGateways(2, 1_000);
-    region.runLoad(10_000, 3);
+    region.addGateways(2, FAST_GATEWAY_RATE);
     List<Long> paymentIds = hangUpAtGateway0(4);
-    region.runLoad(10_000, 1);
-    region.gateways.get(0).isRunning = false;
-    assertThat(countDecided(paymentIds)).isLessThan(1_000);
+    region.runLoad(0, 2);
 
-    region.runLoad(10_000, 29);
+    region.gateways.get(0).isRunning = false;
+    assertThat(countDecided(paymentIds)).isLessThan(2_000);
+    region.runLoad(10_000, 28);
 
     assertThat(countDecided(paymentIds)).isEqualTo(4_000);
   }
 
   @Test
-  void overload_burstOfHangUpsNeeds16Seconds_settlesThemWithin30Seconds() {
+  void overload_burstOfHangUpsIsRefused_settlesThemAtCapacityAfterTheOverload() {
+    region.phones.disconnectFraction = 1;
     region.addGateways(1, 3_000);
     region.runLoad(6_000, 2);
-    List<Long> paymentIds = hangUpAtGateway0(48);
 
-    region.runLoad(6_000, 30);
+    List<Long> paymentIds = hangUpAtGateway0(48);
+    region.runLoad(6_000, 4);
+    // 72,000 payments remain at most, which is 24 s of the capacity.
+    region.runLoad(0, 30);
 
     assertThat(countDecided(paymentIds)).isEqualTo(48_000);
   }
 
-  /** After 1 s the hang-ups wait for capacity, and after 20 s for their shard. */
+  /** After 1 s a node has the hang-ups under a lease, and after 20 s as {@code pending} packets. */
   @ParameterizedTest
   @CsvSource({"1", "20"})
-  void oneShardDown_gatewayDiesWithHangUps_otherSettlesThemAndStaysOpen(int uptimeSeconds) {
+  void oneShardDown_gatewayDiesWithHangUps_otherSettlesThem(int uptimeSeconds) {
     region = new SimulatedRegion(directory, 2, new Random(SEED));
     shard = region.shards.get(0);
-    region.addGateways(2, 2_000);
+    region.addGateways(2, FAST_GATEWAY_RATE);
     region.runLoad(0, 1);
     region.shards.get(1).isDown = true;
     List<Long> paymentIds = hangUpAtGateway0(12);
@@ -186,11 +257,7 @@ class FlowControlSimulationTest {
 
     region.runLoad(0, 25);
     assertThat(countDecided(paymentIds)).isEqualTo(6_000);
-    for (int second = 0; second < 10; second++) {
-      region.runLoad(0, 1);
-      assertThat(region.gateways.get(1).acceptsConnections()).isTrue();
-    }
-
+    region.runLoad(0, 10);
     shard = region.shards.get(1);
     shard.isDown = false;
     region.runLoad(0, 30);
@@ -319,14 +386,12 @@ class FlowControlSimulationTest {
         .get(0)
         .uploadPackets(
             List.of(SimulatedCpu.createPacket(1 << 20, 0), SimulatedCpu.createPacket(1 << 21, 1)),
-            new SimulatedGateway.Sender(
-                true,
-                0,
-                (answers, retryAfterSeconds) -> {
-                  if (region.scheduler.getNowMillis() <= endMillis && retryAfterSeconds == 0) {
-                    results.addAll(answers);
-                  }
-                }));
+            Intake.DEFAULT_TIMEOUT_MILLIS,
+            answer -> {
+              if (region.scheduler.getNowMillis() <= endMillis && answer.retryAfterSeconds() == 0) {
+                results.addAll(answer.results());
+              }
+            });
     region.runLoad(0, 2);
 
     assertThat(results).first().isInstanceOf(UploadResult.Decided.class);
@@ -355,7 +420,7 @@ class FlowControlSimulationTest {
 
   @ParameterizedTest
   @CsvSource({"1000,400000", "100000,1000"})
-  void overload_disconnectedPhonesAloneExceedCapacity_settlesEachDeliveryWithin30Seconds(
+  void overload_disconnectedPhonesAloneExceedCapacity_settlesAdmittedOnesAtCapacityAndKeepsTheRest(
       int gatewayRate, int shardRate) {
     shard.paymentsPerSecond = shardRate;
     region.phones.disconnectFraction = 0.7;
@@ -367,7 +432,8 @@ class FlowControlSimulationTest {
       assertThat(region.phones.openPromises)
           .allMatch(promise -> promise.deliveredMillis() >= oldestMillis);
     }
-    assertThat(region.phones.openPromises).isNotEmpty();
+    assertThat(shard.decidedAtMillisById).hasSizeGreaterThan(54_000);
+    assertThat(region.phones.refusedHangUpCount).isGreaterThan(100_000);
   }
 
   private record SlowDiskCase(
@@ -407,11 +473,7 @@ class FlowControlSimulationTest {
   }
 
   private void hangUpAtGateway0(List<byte[]> packets) {
-    region
-        .gateways
-        .get(0)
-        .uploadPackets(
-            packets, new SimulatedGateway.Sender(false, 0, (results, retryAfterSeconds) -> {}));
+    region.gateways.get(0).uploadPackets(packets, Intake.DEFAULT_TIMEOUT_MILLIS, answer -> {});
   }
 
   private long countDecided(List<Long> paymentIds) {

@@ -24,7 +24,7 @@ final class SimulatedCpu implements Workers, PacketCrypto {
   private static final int ID_OFFSET = 8;
   private static final int TIME_OFFSET = PaymentId.LENGTH;
 
-  /** What the pipeline estimates for opening a packet and signing its verdict. */
+  /** What the intake estimates for opening a packet and signing its verdict. */
   private static final double ESTIMATED_PACKET_SECONDS = 20e-6;
 
   private final Scheduler scheduler;
@@ -68,6 +68,11 @@ final class SimulatedCpu implements Workers, PacketCrypto {
         Math.max(idleAtNanos[0], scheduler.getNowNanos())
             + (long) (estimatedMicros * 1e3 * slowdown);
     scheduler.scheduleTask(work, idleAtNanos[0] - scheduler.getNowNanos());
+  }
+
+  @Override
+  public boolean verifySignature(OnlineKeys keys, PacketOpening.Opened payment) {
+    return true;
   }
 
   @Override

@@ -8,39 +8,35 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.offpay.cluster.config.Topology;
 import org.offpay.crypto.NativeCryptoProvider;
 import org.offpay.crypto.keyring.OnlineKeys;
 import org.offpay.gateway.budget.ByteBudget;
 import org.offpay.gateway.budget.WorkClass;
 import org.offpay.gateway.packets.Cluster;
-import org.offpay.gateway.packets.PacketPipeline;
+import org.offpay.gateway.packets.Intake;
 import org.offpay.gateway.packets.ShardFrames;
-import org.offpay.gateway.spool.BacklogCopier;
-import org.offpay.gateway.spool.CopyReplayer;
+import org.offpay.gateway.packets.UploadAnswer;
 import org.offpay.gateway.spool.NodeCopies;
-import org.offpay.gateway.spool.RemoteCopies;
 import org.offpay.gateway.spool.Spool;
 import org.offpay.gateway.spool.SpoolReader;
 import org.offpay.ledger.api.Cbor;
 import org.offpay.ledgerclient.shard.NodeStatus;
 import org.offpay.ledgerclient.shard.ShardClient;
 import org.offpay.protocol.PacketHeader;
-import org.offpay.protocol.upload.UploadResult;
 import org.offpay.transport.NodeCaller;
 import org.offpay.transport.RpcException;
 import org.offpay.transport.Scheduler;
 import org.offpay.transport.Service;
 
-/** One run of a gateway process: the real budget, pipeline, spool, copies and shard client. */
+/** One run of a gateway process: the real budget, intake, spool, copies and shard client. */
 final class SimulatedGateway implements Cluster, NodeCaller, Scheduler {
   private static final OnlineKeys KEYS =
       OnlineKeys.generateThrowaway(NativeCryptoProvider.INSTANCE);
@@ -51,6 +47,8 @@ final class SimulatedGateway implements Cluster, NodeCaller, Scheduler {
   /** How long the transport takes to notice a silent node. */
   private static final long SILENCE_MILLIS = 600;
 
+  private static final long SPOOL_READ_INTERVAL_MILLIS = 100;
+
   final int id;
   final int packetsPerSecond;
 
@@ -59,34 +57,18 @@ final class SimulatedGateway implements Cluster, NodeCaller, Scheduler {
 
   boolean isRunning = true;
 
-  /** The payments that it took within its capacity, and whose second copy it requested. */
-  private final Set<Long> timelyIds = new HashSet<>();
-
-  private final Set<Long> writtenIds = new HashSet<>();
-  private final SpoolReader spoolReader;
-
+  private final Set<Long> journaledIds = new HashSet<>();
+  private final Set<Long> overflowIds = new HashSet<>();
+  private final SpoolReader journalReader;
+  private final SpoolReader overflowReader;
+  private long nextReadMillis;
   private final VirtualScheduler scheduler;
   private final List<SimulatedShard> shards;
   private final MeterRegistry registry = new SimpleMeterRegistry();
   private final ByteBudget budget = new ByteBudget(BUDGET_BYTES, this::getNowNanos);
   private final ShardClient client;
   private final Spool spool;
-  private final PacketPipeline pipeline;
-
-  /** A client of one upload. */
-  record Sender(
-      boolean isConnected, long timeoutMillis, BiConsumer<List<UploadResult>, Long> handler)
-      implements PacketPipeline.Sender {
-    @Override
-    public void handleResults(List<UploadResult> results, long retryAfterSeconds) {
-      handler.accept(results, retryAfterSeconds);
-    }
-
-    @Override
-    public long getTimeoutMillis() {
-      return timeoutMillis > 0 ? timeoutMillis : PacketPipeline.Sender.super.getTimeoutMillis();
-    }
-  }
+  private final Intake intake;
 
   SimulatedGateway(
       int id,
@@ -102,71 +84,67 @@ final class SimulatedGateway implements Cluster, NodeCaller, Scheduler {
     client = new ShardClient(this, this, topology);
     budget.registerMetrics(registry);
     try {
-      spool = new Spool(spoolDirectory, 64 << 20, registry, this, () -> {});
+      spool =
+          new Spool(
+              spoolDirectory, 64 << 20, registry, new Spool.Threads(this, this, this, () -> {}));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    spoolReader = new SpoolReader(spoolDirectory);
+    journalReader = new SpoolReader(spoolDirectory, "{shard,un}*.spool");
+    overflowReader = new SpoolReader(spoolDirectory, "refused*.spool");
     SimulatedCpu cpu = new SimulatedCpu(this, packetsPerSecond);
-    CopyReplayer replayer = new CopyReplayer(id, client, spool);
-    NodeCopies nodeCopies = new NodeCopies(id, client, new Random(id));
-    BacklogCopier.startCopying(client, spool, nodeCopies);
-    RemoteCopies copies =
-        (partition, packets) -> {
-          packets.forEach(packet -> timelyIds.add(SimulatedCpu.getId(packet)));
-          return nodeCopies.storePackets(partition, packets);
-        };
-    pipeline = new PacketPipeline(this, cpu, cpu, spool, copies, budget, 1 << 14, registry);
-    // A poll holds a lease, so none is in progress when a test looks for one, on a whole second.
-    scheduler.scheduleAfterMillis(
-        Math.floorMod(250 - scheduler.getNowMillis(), 500),
-        () -> replayer.startPolling(pipeline::replayCopies));
+    NodeCopies copies = new NodeCopies(id, client, this, new Random(id));
+    intake = new Intake(this, cpu, cpu, spool, copies, 1 << 15, registry);
+    intake.startCopyReplay(id);
   }
 
-  /**
-   * Returns whether a payment lacks only its second copy for {@code pending}: it is within the
-   * capacity and in a spool file. The file of a decided payment may have been deleted.
-   */
-  boolean hasSpooled(long paymentId, int shard) {
-    if (!writtenIds.contains(paymentId)) {
-      spoolReader.readNewPackets().forEach(packet -> writtenIds.add(SimulatedCpu.getId(packet)));
+  /** Returns whether a file of the journal holds the payment, or held it at an earlier call. */
+  boolean hasJournaled(long paymentId) {
+    readSpool();
+    return journaledIds.contains(paymentId);
+  }
+
+  boolean hasOverflowed(long paymentId) {
+    readSpool();
+    return overflowIds.contains(paymentId);
+  }
+
+  private void readSpool() {
+    if (getNowMillis() >= nextReadMillis) {
+      nextReadMillis = getNowMillis() + SPOOL_READ_INTERVAL_MILLIS;
+      journalReader
+          .readNewPackets()
+          .forEach(packet -> journaledIds.add(SimulatedCpu.getId(packet)));
+      overflowReader
+          .readNewPackets()
+          .forEach(packet -> overflowIds.add(SimulatedCpu.getId(packet)));
     }
-    return timelyIds.contains(paymentId)
-        && (writtenIds.contains(paymentId)
-            || shards.get(shard).decidedAtMillisById.containsKey(paymentId));
+  }
+
+  double getMetric(String name, String... tags) {
+    return registry.counter("offpay.gateway." + name, tags).count();
   }
 
   boolean reachesAllShards() {
     return registry.get("offpay.gateway.unreachable.shards").gauge().value() == 0;
   }
 
-  boolean acceptsConnections() {
-    return isRunning && !pipeline.isBacklogFull();
-  }
-
   /** Holds a lease for the size of real packets, as the listeners do. */
-  void uploadPackets(List<byte[]> packets, Sender sender) {
+  void uploadPackets(List<byte[]> packets, long timeoutMillis, Consumer<UploadAnswer> sender) {
     ByteBudget.Lease lease =
         budget.tryReserve(WorkClass.UPLOAD, (long) packets.size() * PacketHeader.PACKET_LENGTH);
     if (lease == null) {
-      long retryAfterSeconds = pipeline.refuseUpload(packets.size());
-      scheduler.scheduleAfterMillis(
-          10,
-          () ->
-              sender.handleResults(
-                  Collections.nCopies(packets.size(), UploadResult.Undecided.RETRY),
-                  retryAfterSeconds));
+      UploadAnswer refusal = intake.refuseUpload(packets);
+      scheduler.scheduleAfterMillis(10, () -> sender.accept(refusal));
       return;
     }
-    pipeline.submitUpload(
+    intake.submitUpload(
         packets,
-        new Sender(
-            sender.isConnected(),
-            sender.timeoutMillis(),
-            (results, retryAfterSeconds) -> {
-              lease.release();
-              sender.handleResults(results, retryAfterSeconds);
-            }));
+        timeoutMillis,
+        answer -> {
+          lease.release();
+          sender.accept(answer);
+        });
   }
 
   /** Returns whether nothing is spooled, in progress or charged. */

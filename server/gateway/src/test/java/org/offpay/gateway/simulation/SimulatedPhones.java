@@ -10,7 +10,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.offpay.client.RetrySchedule;
-import org.offpay.gateway.simulation.SimulatedGateway.Sender;
+import org.offpay.gateway.packets.Intake;
+import org.offpay.gateway.packets.UploadAnswer;
+import org.offpay.protocol.upload.RefusalScope;
 import org.offpay.protocol.upload.UploadCodec;
 import org.offpay.protocol.upload.UploadResult;
 import org.offpay.protocol.upload.UploadResult.Decided;
@@ -23,12 +25,14 @@ final class SimulatedPhones {
   private static final int MAX_REQUEST_PACKETS = 64;
   private static final long RESPONSE_TIMEOUT_MILLIS = 5_000;
   private static final long SPOOL_DELAY_MILLIS = 50;
+  private static final long MAX_SPOOL_DELAY_MILLIS = 800;
   private static final long DATAGRAM_TIMEOUT_MILLIS = 800;
 
   /** What the phones know of one payment. */
   static final class Payment {
     final long id;
     final int shard;
+    long createdMillis;
     long firstPendingMillis = NEVER;
     long firstReceiptMillis = NEVER;
 
@@ -61,8 +65,14 @@ final class SimulatedPhones {
   /** The share of the phones that upload nothing again after {@code pending}. */
   double departureFraction;
 
+  /** False for released phones, which go to the next gateway after any refusal. */
+  boolean readsRefusalScope;
+
   int uploadsPerSecond;
   int activeRequestCount;
+
+  /** The packets of disconnected phones to which the limit of P2 for refusals has applied. */
+  int refusedHangUpCount;
 
   // Since the last reset.
   final List<Long> latenciesMillis = new ArrayList<>();
@@ -98,11 +108,8 @@ final class SimulatedPhones {
               .longs(UploadCodec.MAX_PACKET_COUNT, Long.MIN_VALUE, 0)
               .mapToObj(id -> SimulatedCpu.createPacket(id, 0))
               .toList(),
-          new Sender(
-              true,
-              0,
-              (results, retryAfterSeconds) ->
-                  scheduler.execute(() -> startJunkConnection(gateway, endMillis))));
+          Intake.DEFAULT_TIMEOUT_MILLIS,
+          answer -> scheduler.execute(() -> startJunkConnection(gateway, endMillis)));
     }
   }
 
@@ -127,6 +134,7 @@ final class SimulatedPhones {
 
   private Payment createPayment() {
     Payment payment = new Payment(payments.size(), random.nextInt(shards.size()));
+    payment.createdMillis = scheduler.getNowMillis();
     payments.add(payment);
     return payment;
   }
@@ -153,11 +161,6 @@ final class SimulatedPhones {
 
     void sendAttempt(int gatewayId) {
       SimulatedGateway gateway = gateways.get(gatewayId);
-      // Only a phone that disconnects needs a new connection, so the other load never relents.
-      if (!isConnected && !gateway.acceptsConnections()) {
-        scheduleRetry(gatewayId, RetrySchedule.NO_RESPONSE, 0);
-        return;
-      }
       long sentMillis = scheduler.getNowMillis();
       AtomicBoolean isAnswered = new AtomicBoolean();
       scheduler.scheduleAfterMillis(
@@ -175,25 +178,20 @@ final class SimulatedPhones {
             unanswered.stream()
                 .map(payment -> SimulatedCpu.createPacket(payment.id, payment.shard))
                 .toList(),
-            new Sender(
-                isConnected,
-                isDatagram ? DATAGRAM_TIMEOUT_MILLIS : 0,
-                (results, retryAfterSeconds) -> {
-                  if (isAnswered.getAndSet(true) || results.size() != unanswered.size()) {
-                    scheduler.execute(() -> fail("an upload got extra or missing results"));
-                  }
-                  // A task of its own, so that no future swallows a failed check.
-                  scheduler.execute(
-                      () -> handleResults(gateway, sentMillis, results, retryAfterSeconds));
-                }));
+            isDatagram ? DATAGRAM_TIMEOUT_MILLIS : Intake.DEFAULT_TIMEOUT_MILLIS,
+            answer -> {
+              if (isAnswered.getAndSet(true) || answer.results().size() != unanswered.size()) {
+                scheduler.execute(() -> fail("an upload got extra or missing results"));
+              }
+              // A task of its own, so that no future swallows a failed check.
+              scheduler.execute(() -> handleAnswer(gateway, sentMillis, answer));
+            });
       }
     }
 
-    private void handleResults(
-        SimulatedGateway gateway,
-        long sentMillis,
-        List<UploadResult> results,
-        long retryAfterSeconds) {
+    private void handleAnswer(SimulatedGateway gateway, long sentMillis, UploadAnswer answer) {
+      List<UploadResult> results = answer.results();
+      long retryAfterSeconds = answer.retryAfterSeconds();
       int gatewayId = gateway.id;
       List<Payment> remaining = new ArrayList<>();
       for (int index = 0; index < results.size(); index++) {
@@ -202,14 +200,14 @@ final class SimulatedPhones {
         if (results.get(index) instanceof Decided decided) {
           recordReceipt(payment, decided.encodedVerdict());
           receiptCountsByGatewayId[gatewayId] += isConnected ? 1 : 0;
-        } else if (isPending || (!isConnected && gateway.hasSpooled(payment.id, payment.shard))) {
+        } else if (isPending) {
           openPromises.add(new Promise(payment, gatewayId, sentMillis));
           if (isConnected && !isDeparting) {
             payment.firstPendingMillis = Math.min(payment.firstPendingMillis, sentMillis);
             remaining.add(payment);
           }
         } else if (!isConnected) {
-          fail("gateway %d dropped %s, whose phone has disconnected", gatewayId, payment);
+          checkRetention(gateway, new Promise(payment, gatewayId, sentMillis), retryAfterSeconds);
         } else {
           if (retryAfterSeconds == 0) {
             recordAcceptance(gateway, new Promise(payment, gatewayId, sentMillis));
@@ -223,8 +221,41 @@ final class SimulatedPhones {
         activeRequestCount--;
         latenciesMillis.add(scheduler.getNowMillis() - startMillis);
       } else {
-        scheduleRetry(gatewayId, HttpURLConnection.HTTP_OK, retryAfterSeconds);
+        boolean returnsToGateway = readsRefusalScope && answer.refusalScope() == RefusalScope.SHARD;
+        scheduleRetry(returnsToGateway ? gatewayId : gatewayId + 1, retryAfterSeconds);
       }
+    }
+
+    /**
+     * A phone that has disconnected sees no answer. Its packet must be in the journal, with P2's
+     * deadline, unless the answer was a refusal and the packet is in the overflow log.
+     */
+    private void checkRetention(SimulatedGateway gateway, Promise promise, long retryAfterSeconds) {
+      Payment payment = promise.payment();
+      activeRequestCount++;
+      scheduler.scheduleAfterMillis(
+          MAX_SPOOL_DELAY_MILLIS,
+          () -> {
+            activeRequestCount--;
+            if (shards.get(payment.shard).decidedAtMillisById.containsKey(payment.id)) {
+              return;
+            }
+            if (gateway.hasJournaled(payment.id)) {
+              // A refused packet is admitted once there is spare capacity.
+              long admittedMillis =
+                  gateway.hasOverflowed(payment.id) && retryAfterSeconds > 0
+                      ? scheduler.getNowMillis()
+                      : promise.deliveredMillis();
+              openPromises.add(new Promise(payment, gateway.id, admittedMillis));
+            } else if (retryAfterSeconds > 0 && gateway.hasOverflowed(payment.id)) {
+              refusedHangUpCount++;
+            } else if (gateway.isRunning) {
+              fail("gateway %d dropped %s, whose phone has disconnected", gateway.id, payment);
+            } else {
+              // The limit of P2: a gateway that dies before its next fsync loses the packet.
+              new Request(List.of(payment), false).sendAttempt(drawGateway());
+            }
+          });
     }
 
     /** The limit of P2: a gateway that dies before its next fsync loses the packet. */
@@ -238,10 +269,11 @@ final class SimulatedPhones {
           });
     }
 
-    private void scheduleRetry(int gatewayId, int status, long retryAfterSeconds) {
+    private void scheduleRetry(int gatewayId, long retryAfterSeconds) {
       scheduler.scheduleAfterMillis(
-          schedule.drawDelayMillis(status, TimeUnit.SECONDS.toMillis(retryAfterSeconds)),
-          () -> sendAttempt((gatewayId + 1) % gateways.size()));
+          schedule.drawDelayMillis(
+              HttpURLConnection.HTTP_OK, TimeUnit.SECONDS.toMillis(retryAfterSeconds)),
+          () -> sendAttempt(gatewayId % gateways.size()));
     }
 
     /** P1: a receipt follows its commit, names its payment, and is the same for every copy. */

@@ -14,16 +14,19 @@ import java.util.Map;
 /** Reads what a spool has written to its directory. No write may run concurrently. */
 public final class SpoolReader {
   private final Path directory;
+  private final String glob;
   private final Map<Path, Long> readByteCountsByFile = new HashMap<>();
 
-  public SpoolReader(Path directory) {
+  /** Reads the files whose names match {@code glob}. */
+  public SpoolReader(Path directory, String glob) {
+    this.glob = glob;
     this.directory = directory;
   }
 
   /** Returns the packets that were appended since the last call, unless their file was deleted. */
   public List<byte[]> readNewPackets() {
     List<byte[]> packets = new ArrayList<>();
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*.spool")) {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, glob)) {
       for (Path file : files) {
         long offset = readByteCountsByFile.getOrDefault(file, 0L);
         if (Files.size(file) > offset) {

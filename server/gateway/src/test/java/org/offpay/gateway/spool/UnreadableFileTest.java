@@ -2,23 +2,16 @@ package org.offpay.gateway.spool;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
-import static org.offpay.gateway.packets.PipelineFixture.waitUntil;
 
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.offpay.gateway.budget.ByteBudget;
 
 /** A spool file of four blocks with eight records each, of which a range cannot be read. */
 class UnreadableFileTest {
@@ -40,36 +33,24 @@ class UnreadableFileTest {
             return injectErrors(super.openChannel());
           }
         };
-    file.appendPackets(
-        IntStream.range(0, 32)
-            .mapToObj(number -> ByteBuffer.allocate(PACKET_BYTES).putInt(number).array())
-            .toList());
+    file.appendPackets(SpoolDriver.createPackets(0, 32, PACKET_BYTES));
   }
 
   @Test
   void replay_oneUnreadableBlock_decidesTheOthersAndKeepsFileUntilItIsReadable(
       @TempDir Path emptyDirectory) throws IOException {
-    Set<Integer> decidedNumbers = ConcurrentHashMap.newKeySet();
-    try (Spool spool = Spool.open(emptyDirectory, 1 << 20, new SimpleMeterRegistry())) {
-      spool.startReplay(
-          ByteBudget.createForHeap(),
-          partition -> true,
-          (partition, packets) -> {
-            packets.forEach(packet -> decidedNumbers.add(ByteBuffer.wrap(packet).getInt()));
-            return CompletableFuture.completedFuture(List.of());
-          });
-      PartitionSpool partition = new PartitionSpool(SHARD, spool);
-      partition.addFile(file);
-      spool.scheduler.execute(partition::startReplays);
+    SpoolDriver driver = new SpoolDriver(emptyDirectory);
+    driver.spool.appendPackets(SHARD, SpoolDriver.createPackets(32, 1));
+    driver.spool.listNonEmptyPartitions().get(0).recoverFile(file);
 
-      waitUntil(() -> file.failedReplayCount > 0);
-      assertThat(decidedNumbers).hasSize(24).noneMatch(number -> number / 8 == 1);
-      assertThat(partition.getBacklogBytes()).isZero();
+    driver.replayPackets(3, number -> true);
+    assertThat(Set.copyOf(driver.decidedNumbers)).hasSize(25).noneMatch(number -> number / 8 == 1);
+    assertThat(driver.spool.isEmpty()).isFalse();
 
-      errorEndOffset = 0;
-      waitUntil(() -> partition.getByteCount() == 0);
-      assertThat(decidedNumbers).hasSize(32);
-    }
+    errorEndOffset = 0;
+    driver.replayPackets(6, number -> true);
+    assertThat(Set.copyOf(driver.decidedNumbers)).hasSize(33);
+    assertThat(driver.spool.isEmpty()).isTrue();
   }
 
   @Test

@@ -2,8 +2,8 @@ package org.offpay.ledgerclient.shard;
 
 /** Where payments come from, which determines their share of a shard's credit. */
 public enum PaymentSource {
-  /** The sender can repeat them, so they are shed under overload. */
+  /** Their sender waits for them. */
   UPLOAD,
-  /** A gateway has promised to settle them, so they are never shed. */
+  /** They have waited in a gateway's journal, so they go first. */
   REPLAY
 }

@@ -144,8 +144,7 @@ public final class ShardClient implements AutoCloseable {
    * @param payments 1 to {@link #MAX_BATCH_PAYMENTS} records of {@link Decision#PAYMENT_LENGTH}
    *     bytes. The array must not be modified unless the future has completed normally.
    * @param timeoutMillis how long the shard may commit nothing. A quarter of it applies without a
-   *     leader. While the shard commits others, an unsent upload fails as overloaded after that
-   *     quarter, or sooner under a lasting overload.
+   *     leader. While the shard commits others, the payments wait, so the caller bounds them.
    */
   public CompletableFuture<long[]> submitPayments(
       int shard, byte[] payments, PaymentSource source, long timeoutMillis) {
@@ -200,10 +199,17 @@ public final class ShardClient implements AutoCloseable {
     return route == null || route.getQueue(TrafficClass.PAYMENTS).isAvailable();
   }
 
-  /** Returns whether payments wait for a shard's new leader. Call it on the scheduler. */
-  public boolean isFailingOver() {
-    return routes.values().stream()
-        .anyMatch(route -> route.getQueue(TrafficClass.PAYMENTS).isFailingOver());
+  /** Returns whether payments wait for a new leader of {@code shard}. */
+  public boolean isFailingOver(int shard) {
+    ShardRoute route = routes.get(shard);
+    return route != null && route.getQueue(TrafficClass.PAYMENTS).isFailingOver();
+  }
+
+  /** Returns how many payments of {@link #requestVerdicts} wait for the credit of {@code shard}. */
+  public int countUnsentPayments(int shard) {
+    ShardRoute route = routes.get(shard);
+    long byteCount = route == null ? 0 : route.getQueue(TrafficClass.PAYMENTS).getUnsentBytes();
+    return (int) (byteCount / VerdictRequest.RECORD_LENGTH);
   }
 
   /** Returns whether payments are being submitted, so that bulk work should yield to them. */

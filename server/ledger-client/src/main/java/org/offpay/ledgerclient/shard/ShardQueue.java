@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The unanswered operations of one traffic class for one shard. It sends them within its credit,
- * and resends them until their timeouts. Only {@link #offer} and {@link #isAvailable} are
+ * and resends them until their timeouts. Only {@link #offer} and the queries of its state are
  * thread-safe; the rest runs on the client's scheduler.
  */
 final class ShardQueue {
@@ -30,7 +30,7 @@ final class ShardQueue {
   private static final long OVERLOAD_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  /** Payments wait for a slow commit this many times as long as for a leader or for credit. */
+  /** Payments wait for a slow commit this many times as long as for a leader. */
   private static final int PAYMENT_TIMEOUT_DIVISOR = 4;
 
   /** One call to one node. Compared by identity. */
@@ -60,7 +60,6 @@ final class ShardQueue {
   private final CreditWindow credit;
   private final AtomicLong queuedBytes = new AtomicLong();
   private final UnsentOperations unsent = new UnsentOperations();
-  private final QueueTimeout queueTimeout;
   private final Set<Call> calls = new LinkedHashSet<>();
   private int inFlightBytes;
   private long lastResponseNanos;
@@ -74,7 +73,7 @@ final class ShardQueue {
   /** The time of the first response after the last failure. */
   private long recoveredAtNanos;
 
-  private @Nullable RuntimeException lastError;
+  private volatile @Nullable RuntimeException lastError;
 
   /** The latest {@code OVERLOADED} failure, which answers to other calls do not clear. */
   private String refusalMessage = "";
@@ -96,7 +95,6 @@ final class ShardQueue {
     lastResponseNanos = dispatcher.getNowNanos();
     recoveredAtNanos = lastResponseNanos;
     progressNanos = lastResponseNanos;
-    queueTimeout = new QueueTimeout(lastResponseNanos);
   }
 
   CreditWindow getCredit() {
@@ -120,6 +118,10 @@ final class ShardQueue {
 
   boolean isEmpty() {
     return queuedBytes.get() == 0;
+  }
+
+  long getUnsentBytes() {
+    return unsent.getBodyBytes();
   }
 
   boolean isAvailable() {
@@ -149,7 +151,9 @@ final class ShardQueue {
       sentCount +=
           trafficClass == TrafficClass.PAYMENTS ? call.countPayments() : call.operations.size();
     }
-    shedOperations();
+    if (trafficClass != TrafficClass.PAYMENTS) {
+      shedOperations();
+    }
     return sentCount;
   }
 
@@ -159,23 +163,20 @@ final class ShardQueue {
     return credit.getLimitBytes(waitNanos) - inFlightBytes;
   }
 
-  /** Fails what is still unsent although the leader has answered others for too long. */
+  /**
+   * Fails the requests that are still unsent although the leader has answered others for too long.
+   */
   private void shedOperations() {
-    long nowNanos = dispatcher.getNowNanos();
-    int divisor = trafficClass == TrafficClass.PAYMENTS ? PAYMENT_TIMEOUT_DIVISOR : 2;
     Predicate<Operation<?>> isOverdue =
         operation ->
             operation.getWaitNanos(recoveredAtNanos, lastResponseNanos)
-                >= queueTimeout.getTimeoutNanos(operation.timeoutNanos() / divisor, nowNanos);
+                >= operation.timeoutNanos() / 2;
     for (Operation<?> operation; (operation = unsent.pollOldestLive(isOverdue)) != null; ) {
       String cause =
           !refusalMessage.isEmpty() && refusedAtNanos - operation.submittedAtNanos() >= 0
               ? refusalMessage
               : "no credit to send";
       failOperation(operation, new ShardUnavailableException(shard, true, cause));
-      if (trafficClass == TrafficClass.PAYMENTS) {
-        queueTimeout.recordDrop(nowNanos);
-      }
     }
   }
 
@@ -183,13 +184,12 @@ final class ShardQueue {
     Call call = new Call();
     int maxBytes = Math.min(trafficClass.maxBatchBytes, getFreeCreditBytes());
     long timeoutNanos = 0;
-    boolean isOverloaded = queueTimeout.isOverloaded(call.startNanos);
     Predicate<Operation<?>> fitsCall =
         next ->
             call.operations.isEmpty()
                 || (next.body().length <= maxBytes - call.bodyBytes
                     && next.format().equals(call.getFormat()));
-    for (Operation<?> next; (next = unsent.pollNext(fitsCall, isOverloaded)) != null; ) {
+    for (Operation<?> next; (next = unsent.pollNext(fitsCall)) != null; ) {
       call.operations.add(next);
       call.bodyBytes += next.body().length;
       call.chargedBytes += next.getChargedBytes();

@@ -196,17 +196,20 @@ class ShardClientTest {
   }
 
   @Test
-  void submitPayments_slowLeaderAndFullWindow_shedsUnsentPayments() {
+  void submitPayments_slowLeaderAndFullWindow_countsUnsentPaymentsAndShedsNone() {
     cluster.nodes.get(0).decisionDelayMillis = 1_000;
     byte[] payments = createPayments(0, new long[1_536]);
+
     // Each submission uses all of the credit that this slow leader leaves.
     assertAnswered(0);
-    IntStream.range(0, 50).forEach(index -> client.submitPayments(0, payments, UPLOAD, 4_000));
-    CompletableFuture<long[]> last =
-        client.submitPayments(0, createPayments(0, 1, 2, 3), UPLOAD, 4_000);
+    List<CompletableFuture<long[]>> results =
+        IntStream.range(0, 4)
+            .mapToObj(index -> client.submitPayments(0, payments, UPLOAD, 4_000))
+            .toList();
 
-    assertThat(awaitFailure(last, ShardUnavailableException.class).isOverloaded()).isTrue();
-    assertThat(cluster.batches).doesNotContain(new Batch(0, 3));
+    assertThat(client.countUnsentPayments(0)).isGreaterThan(1_536);
+    assertThat(awaitResult(Futures.collectResults(results))).hasSize(4);
+    assertThat(client.countUnsentPayments(0)).isZero();
   }
 
   @Test

@@ -1,7 +1,6 @@
-package org.offpay.gateway.spool;
+package org.offpay.gateway.packets;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.offpay.gateway.packets.PipelineFixture.waitUntil;
 
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
@@ -14,9 +13,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.offpay.cluster.config.Topology;
-import org.offpay.gateway.packets.FakeCluster;
-import org.offpay.gateway.packets.PipelineFixture;
-import org.offpay.gateway.packets.ShardFrames;
+import org.offpay.gateway.simulation.VirtualScheduler;
+import org.offpay.gateway.spool.Partition;
+import org.offpay.gateway.spool.SpoolCodec;
 import org.offpay.ledger.api.Cbor;
 import org.offpay.ledgerclient.PacketCopyCall;
 import org.offpay.ledgerclient.PacketCopyCall.CopyFile;
@@ -55,20 +54,28 @@ class CopyReplayerTest {
   }
 
   @Test
-  void startPolling_earlierFilesRemainUndecided_replaysTheLastWithoutFurtherPolls(
+  void pollNodes_earlierFilesRemainUndecided_replaysTheLastWithoutFurtherPolls(
       @TempDir Path directory) throws IOException {
-    FakeCluster cluster = new FakeCluster(directory);
-    ShardClient shards = cluster.getShardClient();
+    VirtualScheduler scheduler = new VirtualScheduler();
     FakeNodes nodes = new FakeNodes();
-    try (PipelineFixture gateway = new PipelineFixture(cluster, directory, 1 << 20);
-        ShardClient client = new ShardClient(nodes, shards.getScheduler(), shards.getTopology());
-        CopyReplayer replayer = new CopyReplayer(0, client, gateway.spool)) {
-      replayer.startPolling(
-          packets -> CompletableFuture.completedFuture(packets.get(0).length == 2));
+    Topology topology = new FakeCluster(directory).getShardClient().getTopology();
+    CopyReplayer.Target target =
+        new CopyReplayer.Target() {
+          @Override
+          public boolean canReplay(Partition partition) {
+            return true;
+          }
 
-      waitUntil(() -> !nodes.deletedFileIds.isEmpty());
+          @Override
+          public CompletableFuture<Boolean> replayCopies(
+              Partition partition, List<byte[]> packets) {
+            return CompletableFuture.completedFuture(packets.get(0).length == 2);
+          }
+        };
 
-      assertThat(nodes.deletedFileIds).containsExactly(FILE_COUNT);
-    }
+    new CopyReplayer(0, new ShardClient(nodes, scheduler, topology), scheduler, target).pollNodes();
+    scheduler.runForSeconds(0);
+
+    assertThat(nodes.deletedFileIds).containsExactly(FILE_COUNT);
   }
 }

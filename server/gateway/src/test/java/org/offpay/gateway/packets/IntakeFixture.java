@@ -18,28 +18,26 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.offpay.crypto.CryptoWorkers;
 import org.offpay.crypto.Workers;
-import org.offpay.gateway.budget.ByteBudget;
+import org.offpay.gateway.spool.Partition;
 import org.offpay.gateway.spool.Spool;
 import org.offpay.protocol.upload.UploadResult;
 
-/** A pipeline with one crypto thread and a real spool, against a {@link FakeCluster}. */
-public final class PipelineFixture implements Workers, AutoCloseable {
+/** An intake with one crypto thread and a real spool, against a {@link FakeCluster}. */
+public final class IntakeFixture implements Workers, AutoCloseable {
 
   public final MeterRegistry registry = new SimpleMeterRegistry();
-  public final ByteBudget budget = ByteBudget.createForHeap();
   public final Spool spool;
-  public final PacketPipeline pipeline;
+  public final Intake intake;
 
   volatile boolean canStoreCopies = true;
   private final AtomicInteger jobCount = new AtomicInteger();
   private final CryptoWorkers workers = new CryptoWorkers(1);
 
-  public PipelineFixture(Cluster cluster, Path directory, long maxPartitionBytes)
-      throws IOException {
+  public IntakeFixture(Cluster cluster, Path directory, long maxPartitionBytes) throws IOException {
     this(cluster, directory, maxPartitionBytes, PacketCrypto.REAL);
   }
 
-  PipelineFixture(Cluster cluster, Path directory, long maxPartitionBytes, PacketCrypto crypto)
+  IntakeFixture(Cluster cluster, Path directory, long maxPartitionBytes, PacketCrypto crypto)
       throws IOException {
     this(
         cluster,
@@ -47,22 +45,20 @@ public final class PipelineFixture implements Workers, AutoCloseable {
         registry -> Spool.open(directory.resolve("spool"), maxPartitionBytes, registry));
   }
 
-  interface SpoolFactory {
+  public interface SpoolFactory {
     Spool openSpool(MeterRegistry registry) throws IOException;
   }
 
-  PipelineFixture(Cluster cluster, PacketCrypto crypto, SpoolFactory spoolFactory)
+  public IntakeFixture(Cluster cluster, PacketCrypto crypto, SpoolFactory spoolFactory)
       throws IOException {
-    budget.registerMetrics(registry);
     spool = spoolFactory.openSpool(registry);
-    pipeline =
-        new PacketPipeline(
+    intake =
+        new Intake(
             cluster,
             this,
             crypto,
             spool,
             (partition, packets) -> CompletableFuture.completedFuture(canStoreCopies),
-            budget,
             1 << 14,
             registry);
   }
@@ -106,45 +102,34 @@ public final class PipelineFixture implements Workers, AutoCloseable {
 
   CompletableFuture<List<UploadResult>> startUpload(List<byte[]> packets) {
     CompletableFuture<List<UploadResult>> response = new CompletableFuture<>();
-    pipeline.submitUpload(packets, (results, retryAfterSeconds) -> response.complete(results));
+    intake.submitUpload(
+        packets, Intake.DEFAULT_TIMEOUT_MILLIS, answer -> response.complete(answer.results()));
     return response;
   }
 
-  /** The answer to an upload. */
-  record Answer(List<UploadResult> results, long retryAfterSeconds) {}
-
-  CompletableFuture<Answer> startUpload(
-      List<byte[]> packets, boolean isConnected, long timeoutMillis) {
-    CompletableFuture<Answer> answer = new CompletableFuture<>();
-    pipeline.submitUpload(
-        packets,
-        new PacketPipeline.Sender() {
-          @Override
-          public void handleResults(List<UploadResult> results, long retryAfterSeconds) {
-            answer.complete(new Answer(results, retryAfterSeconds));
-          }
-
-          @Override
-          public boolean isConnected() {
-            return isConnected;
-          }
-
-          @Override
-          public long getTimeoutMillis() {
-            return timeoutMillis;
-          }
-        });
+  CompletableFuture<UploadAnswer> startUpload(List<byte[]> packets, long timeoutMillis) {
+    CompletableFuture<UploadAnswer> answer = new CompletableFuture<>();
+    intake.submitUpload(packets, timeoutMillis, answer::complete);
     return answer.orTimeout(60, TimeUnit.SECONDS);
   }
 
-  double getSpoolBytes(String partition) {
+  /** Returns whether a node may delete its copy of {@code packets}, which are of shard 0. */
+  boolean replayCopies(List<byte[]> packets) {
+    return CompletableFuture.completedFuture(new Partition(0))
+        .thenComposeAsync(
+            partition -> intake.getReplayTarget().replayCopies(partition, packets),
+            spool.getOwner())
+        .join();
+  }
+
+  public double getSpoolBytes(String partition) {
     return registry.find("offpay.gateway.spool.size").tag("partition", partition).gauges().stream()
         .mapToDouble(Gauge::value)
         .sum();
   }
 
-  double getUsedUploadRatio() {
-    return registry.get("offpay.gateway.budget.used.ratio").tag("class", "upload").gauge().value();
+  double getActiveCount() {
+    return registry.get("offpay.gateway.packets.active").gauge().value();
   }
 
   public double getUploadCount(String handling) {
@@ -153,7 +138,7 @@ public final class PipelineFixture implements Workers, AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    pipeline.close();
+    intake.close();
     spool.close();
     workers.close();
   }

@@ -1,13 +1,13 @@
-package org.offpay.gateway.packets;
+package org.offpay.gateway.spool;
 
 import java.nio.ByteBuffer;
 import org.offpay.protocol.crypto.Sha256;
 
 /** The digest of a packet, in one object. */
-record PacketKey(long first, long second, long third, long fourth) {
-  static final int LENGTH = Sha256.LENGTH;
+public record PacketKey(long first, long second, long third, long fourth) {
+  public static final int LENGTH = Sha256.LENGTH;
 
-  static PacketKey compute(byte[] packet) {
+  public static PacketKey compute(byte[] packet) {
     ByteBuffer digest = ByteBuffer.wrap(Sha256.computeDigest(packet));
     return new PacketKey(digest.getLong(), digest.getLong(), digest.getLong(), digest.getLong());
   }

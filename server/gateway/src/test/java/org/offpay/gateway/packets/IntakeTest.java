@@ -1,7 +1,7 @@
 package org.offpay.gateway.packets;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.offpay.gateway.packets.PipelineFixture.waitUntil;
+import static org.offpay.gateway.packets.IntakeFixture.waitUntil;
 import static org.offpay.protocol.upload.UploadResult.Undecided.PENDING;
 import static org.offpay.protocol.upload.UploadResult.Undecided.RETRY;
 
@@ -25,11 +25,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.crypto.NativeCryptoProvider;
 import org.offpay.crypto.keyring.KeyKind;
 import org.offpay.crypto.keyring.OnlineKeys;
-import org.offpay.gateway.packets.PipelineFixture.Answer;
+import org.offpay.gateway.spool.KeyedPacket;
 import org.offpay.gateway.spool.Partition;
 import org.offpay.gateway.spool.Spool;
 import org.offpay.ledger.api.Decision;
@@ -39,21 +38,23 @@ import org.offpay.protocol.PacketDigest;
 import org.offpay.protocol.PacketHeader;
 import org.offpay.protocol.Verdict;
 import org.offpay.protocol.upload.PacketOpening;
+import org.offpay.protocol.upload.RefusalScope;
 import org.offpay.protocol.upload.UploadResult;
 import org.offpay.transport.RpcException;
 import org.offpay.transport.Scheduler;
 
-class PacketPipelineTest {
+class IntakeTest {
   private static final long MAX_PARTITION_BYTES = 256L * PacketHeader.PACKET_LENGTH;
+  private static final UploadAnswer IN_PROGRESS = new UploadAnswer(List.of(RETRY), 0, null);
 
   @TempDir Path directory;
   private FakeCluster cluster;
-  private PipelineFixture gateway;
+  private IntakeFixture gateway;
 
   @BeforeEach
   void startGateway() throws IOException {
     cluster = new FakeCluster(directory);
-    gateway = new PipelineFixture(cluster, directory, MAX_PARTITION_BYTES);
+    gateway = new IntakeFixture(cluster, directory, MAX_PARTITION_BYTES);
   }
 
   @AfterEach
@@ -82,52 +83,62 @@ class PacketPipelineTest {
 
   @Test
   void uploadPackets_shardDefersALookupDuringOverload_delaysItsRepetition() {
-    List<byte[]> packets = cluster.createPackets(0, 1);
+    List<byte[]> packets = cluster.createPackets(1, 1);
     cluster.deferredPayments.add(PacketHeader.tryParse(packets.get(0)).paymentId());
-    cluster.saturatedShards.add(1);
-    assertThat(gateway.uploadPackets(cluster.createPackets(1, 1))).containsOnly(RETRY);
+    saturateShard(1);
+    cluster.saturatedShards.clear();
 
-    assertThat(gateway.startUpload(packets, true, 60_000).join())
-        .isEqualTo(new Answer(List.of(RETRY), 20));
+    waitUntil(
+        () ->
+            gateway
+                .startUpload(packets, 60_000)
+                .join()
+                .equals(new UploadAnswer(List.of(RETRY), 20, RefusalScope.SHARD)));
   }
 
   @Test
-  void isLagging_schedulerFallsBehindDuringOverload_holdsUntilItHasCaughtUp() {
-    cluster.saturatedShards.add(1);
-    assertThat(gateway.uploadPackets(cluster.createPackets(1, 1))).containsOnly(RETRY);
-    CompletableFuture<Void> busyEnd = new CompletableFuture<>();
-    cluster.getShardClient().getScheduler().execute(busyEnd::join);
+  void refuseUpload_noLease_refusesForTheGatewayButSettlesWithSpareCapacity() {
+    assertThat(gateway.intake.refuseUpload(cluster.createPackets(1, 2)))
+        .isEqualTo(new UploadAnswer(List.of(RETRY, RETRY), 1, RefusalScope.GATEWAY));
 
-    try {
-      waitUntil(gateway.pipeline::isLagging);
-    } finally {
-      busyEnd.complete(null);
-    }
-
-    waitUntil(() -> !gateway.pipeline.isLagging());
+    waitUntil(() -> cluster.decisions.size() == 2);
   }
 
   @Test
-  void isLagging_processWasPausedDuringOverload_isFalse() throws IOException {
+  void uploadPackets_refusedAgain_isNeitherOpenedNorSpooledAgain() {
+    List<byte[]> packets = cluster.createPackets(1, 50);
+    saturateShard(1);
+    gateway.uploadPackets(packets);
+    waitUntil(() -> gateway.getSpoolBytes("refused-1") > 0);
+    double openedCount = gateway.getUploadCount("processed");
+    double spooledBytes = gateway.getSpoolBytes("refused-1");
+
+    UploadAnswer answer = gateway.startUpload(packets, 60_000).join();
+
+    assertThat(answer.refusalScope()).isEqualTo(RefusalScope.SHARD);
+    assertThat(gateway.getUploadCount("processed")).isEqualTo(openedCount);
+    assertThat(gateway.getSpoolBytes("refused-1")).isEqualTo(spooledBytes);
+  }
+
+  @Test
+  void uploadPackets_manyForgeriesWhileShardIsDown_rejectsMostWithoutTheShard() throws IOException {
     gateway.close();
-    Scheduler realTime = cluster.getShardClient().getScheduler();
-    AtomicLong skippedNanos = new AtomicLong();
-    Path home = Files.createDirectory(directory.resolve("second"));
-    cluster = new FakeCluster(home, createOffsetScheduler(realTime, skippedNanos));
-    gateway = new PipelineFixture(cluster, home, MAX_PARTITION_BYTES);
-    cluster.saturatedShards.add(1);
-    assertThat(gateway.uploadPackets(cluster.createPackets(1, 1))).containsOnly(RETRY);
+    PacketCrypto rejectingCrypto =
+        new PacketCrypto() {
+          @Override
+          public boolean verifySignature(OnlineKeys keys, PacketOpening.Opened payment) {
+            return false;
+          }
+        };
+    gateway = new IntakeFixture(cluster, directory, 1 << 20, rejectingCrypto);
+    cluster.downShards.add(1);
+    waitUntil(() -> gateway.uploadPackets(cluster.createPackets(1, 1)).contains(PENDING));
 
-    // One task of the scheduler, so that no periodic check follows the pause.
-    CompletableFuture<Boolean> isLagging =
-        CompletableFuture.supplyAsync(
-            () -> {
-              skippedNanos.set(TimeUnit.SECONDS.toNanos(2));
-              return gateway.pipeline.isLagging();
-            },
-            realTime);
+    List<UploadResult> results = gateway.uploadPackets(cluster.createPackets(1, 1_000));
 
-    assertThat(isLagging.join()).isFalse();
+    assertThat(decodeVerdicts(results.stream().filter(result -> result != PENDING).toList()))
+        .hasSizeGreaterThan(100)
+        .allMatch(verdict -> verdict.outcome() == Outcome.FORGED);
   }
 
   @Test
@@ -140,7 +151,7 @@ class PacketPipelineTest {
     assertThat(results.get(0)).isEqualTo(RETRY);
     assertThat(decodeVerdicts(results.subList(1, 2))).allMatch(Verdict::isReceipt);
     assertThat(gateway.spool.isEmpty()).isTrue();
-    assertThat(gateway.pipeline.replayCopies(packets.subList(0, 1)).join())
+    assertThat(gateway.replayCopies(packets.subList(0, 1)))
         .as("whether a node may delete its copy")
         .isTrue();
     cluster.deferredPayments.clear();
@@ -153,7 +164,7 @@ class PacketPipelineTest {
     List<Verdict> receipts = getVerdicts(packets);
     assertThat(gateway.registry.counter("offpay.gateway.verdicts.signed").count()).isZero();
     gateway.close();
-    gateway = new PipelineFixture(cluster, directory, MAX_PARTITION_BYTES);
+    gateway = new IntakeFixture(cluster, directory, MAX_PARTITION_BYTES);
     cluster.nodeKeySource = () -> null;
 
     assertThat(getVerdicts(packets)).isEqualTo(receipts);
@@ -183,12 +194,12 @@ class PacketPipelineTest {
     List<byte[]> packets = cluster.createPackets(0, 2);
     cluster.refusedPayments.add(PacketHeader.tryParse(packets.get(0)).paymentId());
 
-    Answer answer = gateway.startUpload(packets, true, 60_000).join();
+    UploadAnswer answer = gateway.startUpload(packets, 60_000).join();
 
     assertThat(answer.results().get(0)).isEqualTo(RETRY);
     assertThat(answer.retryAfterSeconds()).isPositive();
     assertThat(decodeVerdicts(answer.results().subList(1, 2))).allMatch(Verdict::isReceipt);
-    assertThat(gateway.pipeline.replayCopies(packets.subList(0, 1)).join())
+    assertThat(gateway.replayCopies(packets.subList(0, 1)))
         .as("whether a node may delete its copy")
         .isFalse();
     cluster.refusedPayments.clear();
@@ -341,13 +352,17 @@ class PacketPipelineTest {
     List<byte[]> packets = cluster.createPackets(1, 20);
     gateway.close();
     gateway =
-        new PipelineFixture(
+        new IntakeFixture(
             cluster,
             directory,
             MAX_PARTITION_BYTES,
             new FailingCrypto(ByteBuffer.wrap(packets.get(7))));
 
-    gateway.spool.appendPackets(new Partition(1), packets, Spool.Limit.CAPACITY).join();
+    gateway
+        .spool
+        .getOwner()
+        .execute(
+            () -> gateway.spool.appendPackets(new Partition(1), KeyedPacket.computeKeys(packets)));
 
     waitUntil(() -> cluster.decisions.size() == 19);
     assertThat(gateway.uploadPackets(packets)).containsOnlyOnce(RETRY);
@@ -364,62 +379,62 @@ class PacketPipelineTest {
   }
 
   @Test
-  void uploadPackets_shardSaturated_refusesButSettlesWithSpareCapacity() {
-    cluster.saturatedShards.add(1);
-    List<byte[]> packets = cluster.createPackets(1, 5);
-    assertThat(gateway.uploadPackets(packets)).containsOnly(RETRY);
-    waitUntil(() -> gateway.getSpoolBytes("refused") > 0);
-    assertThat(gateway.getSpoolBytes("shard-1") + gateway.getSpoolBytes("unopened")).isZero();
+  void uploadPackets_shardSaturated_refusesOnlyItsPacketsAndSettlesThemWithSpareCapacity() {
+    List<byte[]> packets =
+        Stream.of(0, 1).flatMap(shard -> cluster.createPackets(shard, 5).stream()).toList();
+    saturateShard(1);
 
+    UploadAnswer answer = gateway.startUpload(packets, 60_000).join();
+
+    assertThat(decodeVerdicts(answer.results().subList(0, 5))).allMatch(Verdict::isReceipt);
+    assertThat(answer.results().subList(5, 10)).containsOnly(RETRY);
+    assertThat(answer.refusalScope()).isEqualTo(RefusalScope.SHARD);
+    assertThat(gateway.intake.isRefusingForItself()).isFalse();
+    waitUntil(() -> gateway.getSpoolBytes("refused-1") > 0);
+    assertThat(gateway.getSpoolBytes("shard-1")).isLessThan(5 * PacketHeader.PACKET_LENGTH);
     cluster.saturatedShards.clear();
-    assertThat(getVerdicts(cluster.createPackets(1, 5))).allMatch(Verdict::isReceipt);
-    waitUntil(() -> cluster.decisions.size() == 10);
+    waitUntil(() -> cluster.decisions.size() == 11);
   }
 
   @Test
   void submitUpload_shardFailsAfterAnswerInProgress_settles() {
     cluster.commitGate = new CompletableFuture<>();
-    assertThat(gateway.startUpload(cluster.createPackets(1, 1), true, 1).join())
-        .isEqualTo(new Answer(List.of(RETRY), 0));
+    assertThat(startAdmittedUpload().join()).isEqualTo(IN_PROGRESS);
 
     waitUntil(() -> cluster.decisions.size() == 1);
-
-    assertThat(gateway.getUsedUploadRatio()).isPositive();
 
     cluster.downShards.add(1);
     cluster.decisions.clear();
     cluster.commitGate.completeExceptionally(
         new RpcException(RpcException.Reason.FAILED, "the entry was discarded"));
     cluster.commitGate = CompletableFuture.completedFuture(null);
-    waitUntil(() -> gateway.getSpoolBytes("shard-1") > 0 && gateway.getUsedUploadRatio() == 0);
+    waitUntil(() -> gateway.getSpoolBytes("shard-1") > 0 && gateway.getActiveCount() == 0);
     cluster.downShards.clear();
 
     waitUntil(() -> cluster.decisions.size() == 1);
   }
 
   @Test
-  void submitUpload_answeredInProgress_isSpooledForItsShardBeforeTheCallEnds() {
+  void submitUpload_answeredInProgress_isJournaledForItsShardBeforeTheCallEnds() {
     cluster.commitGate = new CompletableFuture<>();
     List<byte[]> packets = cluster.createPackets(1, 1);
     gateway.startUpload(packets);
     waitUntil(() -> cluster.submittedPaymentCount.get() == 1);
 
-    Answer answer = gateway.startUpload(packets, true, 1).join();
-    double spooledBytes =
-        CompletableFuture.supplyAsync(
-                () -> gateway.getSpoolBytes("shard-1"), gateway.pipeline.scheduler)
-            .join();
-
+    UploadAnswer answer = gateway.startUpload(packets, 700).join();
+    double spooledBytes = gateway.getSpoolBytes("shard-1");
     cluster.commitGate.complete(null);
-    assertThat(answer).isEqualTo(new Answer(List.of(RETRY), 0));
+
+    assertThat(answer).isEqualTo(IN_PROGRESS);
     assertThat(spooledBytes).isPositive();
+    waitUntil(gateway.spool::isEmpty);
+    assertThat(cluster.submittedPaymentCount).hasValue(1);
   }
 
   @Test
   void submitUpload_ownsPacketsAfterAnswer_keepsNoReferenceToSender() {
     cluster.commitGate = new CompletableFuture<>();
-    WeakReference<Object> answer =
-        new WeakReference<>(gateway.startUpload(cluster.createPackets(1, 1), true, 1));
+    WeakReference<Object> answer = new WeakReference<>(startAdmittedUpload());
 
     waitUntil(
         () -> {
@@ -427,7 +442,7 @@ class PacketPipelineTest {
           return answer.get() == null;
         });
 
-    assertThat(gateway.getUsedUploadRatio()).isPositive();
+    assertThat(cluster.submittedPaymentCount).hasValue(1);
     cluster.commitGate.complete(null);
   }
 
@@ -457,7 +472,7 @@ class PacketPipelineTest {
   @Test
   void close_packetsOfConnectedSenderInProgress_settleAfterRestart() throws IOException {
     cluster.downShards.add(1);
-    gateway.startUpload(cluster.createPackets(1, 3), true, 100);
+    gateway.startUpload(cluster.createPackets(1, 3), 100);
 
     restartGateway();
     cluster.downShards.clear();
@@ -467,19 +482,20 @@ class PacketPipelineTest {
   }
 
   @Test
-  void submitUpload_senderHasDisconnected_spoolsPacketsWhileInProgress() throws IOException {
-    CompletableFuture<Void> verification = new CompletableFuture<>();
+  void close_packetsAreBeingOpened_settleAfterRestart() throws IOException {
+    CompletableFuture<Void> opening = new CompletableFuture<>();
     gateway.close();
     gateway =
-        new PipelineFixture(
-            cluster, directory, MAX_PARTITION_BYTES, new BlockingCrypto(verification));
+        new IntakeFixture(cluster, directory, MAX_PARTITION_BYTES, new BlockingCrypto(opening));
     try {
-      gateway.startUpload(cluster.createPackets(1, 3), false, 600_000);
-
-      waitUntil(() -> gateway.getSpoolBytes("unopened") > 3 * PacketHeader.PACKET_LENGTH);
+      assertThat(gateway.startUpload(cluster.createPackets(1, 3), 1).join())
+          .isEqualTo(new UploadAnswer(List.of(RETRY, RETRY, RETRY), 1, RefusalScope.GATEWAY));
+      restartGateway();
     } finally {
-      verification.complete(null);
+      opening.complete(null);
     }
+
+    waitUntil(() -> cluster.decisions.size() == 3);
   }
 
   private record BlockingCrypto(CompletableFuture<Void> gate) implements PacketCrypto {
@@ -491,29 +507,28 @@ class PacketPipelineTest {
   }
 
   @Test
-  void submitUpload_senderHasDisconnectedAndSpoolCannotWrite_settlesFromMemory()
-      throws IOException {
+  void submitUpload_keyIsUnconfirmedAndSpoolCannotWrite_settlesFromMemory() throws IOException {
     Files.move(directory.resolve("spool"), directory.resolve("moved"));
     Files.createFile(directory.resolve("spool"));
     cluster.rotateKey(KeyKind.SEALING);
     cluster.downShards.add(0);
-    assertThat(gateway.startUpload(cluster.createPackets(1, 5), false, 4_500).join().results())
+    assertThat(gateway.startUpload(cluster.createPackets(1, 5), 4_500).join().results())
         .containsOnly(RETRY);
-    assertThat(gateway.getUsedUploadRatio()).isPositive();
 
     cluster.downShards.clear();
 
-    waitUntil(() -> cluster.decisions.size() == 5 && gateway.getUsedUploadRatio() == 0);
+    waitUntil(() -> cluster.decisions.size() == 5 && gateway.getActiveCount() == 0);
   }
 
   @Test
   void submitUpload_spoolWriteBlocks_answersInProgressAtTimeout() throws IOException {
     ScheduledExecutorService spoolThread = Executors.newSingleThreadScheduledExecutor();
+    ScheduledExecutorService ownerThread = Executors.newSingleThreadScheduledExecutor();
     CompletableFuture<Void> write = new CompletableFuture<>();
     spoolThread.execute(write::join);
     gateway.close();
     gateway =
-        new PipelineFixture(
+        new IntakeFixture(
             cluster,
             PacketCrypto.REAL,
             registry ->
@@ -521,16 +536,21 @@ class PacketPipelineTest {
                     directory.resolve("spool"),
                     MAX_PARTITION_BYTES,
                     registry,
-                    Scheduler.of(spoolThread),
-                    spoolThread::shutdownNow));
+                    new Spool.Threads(
+                        Scheduler.of(ownerThread),
+                        Scheduler.of(spoolThread),
+                        Scheduler.of(spoolThread),
+                        () ->
+                            List.of(ownerThread, spoolThread)
+                                .forEach(ScheduledExecutorService::shutdownNow))));
     cluster.rotateKey(KeyKind.SEALING);
     cluster.downShards.add(0);
 
-    Answer answer = gateway.startUpload(cluster.createPackets(1, 1), true, 500).join();
+    UploadAnswer answer = gateway.startUpload(cluster.createPackets(1, 1), 3_000).join();
     write.complete(null);
     cluster.downShards.clear();
 
-    assertThat(answer).isEqualTo(new Answer(List.of(RETRY), 0));
+    assertThat(answer).isEqualTo(IN_PROGRESS);
     waitUntil(() -> cluster.decisions.size() == 1 && gateway.spool.isEmpty());
   }
 
@@ -542,7 +562,7 @@ class PacketPipelineTest {
     cluster.saturatedShards.clear();
 
     assertThat(uploadRequests(3, 10)).containsOnly(RETRY);
-    assertThat(gateway.getSpoolBytes("shard-1") + gateway.getSpoolBytes("unopened")).isZero();
+    assertThat(gateway.getSpoolBytes("shard-1")).isLessThan(10 * PacketHeader.PACKET_LENGTH);
   }
 
   @Test
@@ -554,7 +574,7 @@ class PacketPipelineTest {
     cluster.restartClient();
     cluster.commitGate = new CompletableFuture<>();
     cluster.downShards.clear();
-    gateway = new PipelineFixture(cluster, directory, MAX_PARTITION_BYTES);
+    gateway = new IntakeFixture(cluster, directory, MAX_PARTITION_BYTES);
     waitUntil(() -> gateway.registry.get("offpay.gateway.packets.active").gauge().value() == 1);
 
     assertThat(gateway.uploadPackets(packets)).containsOnly(RETRY);
@@ -567,7 +587,7 @@ class PacketPipelineTest {
   @Test
   void uploadPackets_onePartitionFull_refusesOnlyThatShard() {
     cluster.downShards.add(1);
-    List<UploadResult> results = uploadRequests(4, 50);
+    List<UploadResult> results = uploadRequests(8, 50);
     assertThat(results).containsOnly(PENDING, RETRY);
     assertThat(getVerdicts(cluster.createPackets(0, 10))).allMatch(Verdict::isReceipt);
     cluster.downShards.clear();
@@ -588,22 +608,26 @@ class PacketPipelineTest {
     waitUntil(() -> cluster.decisions.size() == 10);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void uploadPackets_spoolCannotWriteForFiveMinutes_settles(boolean isConnected)
-      throws IOException {
+  @Test
+  void uploadPackets_spoolCannotWriteForFiveMinutes_settles() throws IOException {
     gateway.close();
     Scheduler realTime = cluster.getShardClient().getScheduler();
     AtomicLong skippedNanos = new AtomicLong();
     Path home = Files.createDirectory(directory.resolve("second"));
     cluster = new FakeCluster(home, createOffsetScheduler(realTime, skippedNanos));
-    gateway = new PipelineFixture(cluster, home, MAX_PARTITION_BYTES);
+    Scheduler thread = cluster.getShardClient().getScheduler();
+    Path spoolDirectory = Files.createDirectory(home.resolve("spool"));
+    Spool.Threads threads = new Spool.Threads(thread, thread, thread, () -> {});
+    gateway =
+        new IntakeFixture(
+            cluster,
+            PacketCrypto.REAL,
+            registry -> new Spool(spoolDirectory, MAX_PARTITION_BYTES, registry, threads));
     Files.move(home.resolve("spool"), home.resolve("moved"));
     Files.createFile(home.resolve("spool"));
     List<byte[]> packets = cluster.createPackets(1, 1);
     cluster.downShards.add(1);
-    assertThat(gateway.startUpload(packets, isConnected, 60_000).join().results())
-        .containsOnly(RETRY);
+    assertThat(gateway.startUpload(packets, 60_000).join().results()).containsOnly(RETRY);
 
     skippedNanos.set(TimeUnit.MINUTES.toNanos(5));
     for (int count = 0; count < 3; count++) {
@@ -617,7 +641,7 @@ class PacketPipelineTest {
 
     cluster.saturatedShards.clear();
     waitUntil(() -> cluster.decisions.size() == 1);
-    assertThat(gateway.pipeline.metrics.getDiscardedCount()).isZero();
+    assertThat(gateway.registry.counter("offpay.gateway.packets.discarded").count()).isZero();
   }
 
   @Test
@@ -672,14 +696,15 @@ class PacketPipelineTest {
   }
 
   @Test
-  void submitUpload_senderOfShortPacketHasDisconnected_spoolsOnlyWholePackets() {
+  void submitUpload_shortPacketIsRefused_spoolsOnlyWholePackets() {
     CompletableFuture<Void> overload = gateway.overloadWorkers();
     byte[] packet = cluster.createPackets(0, 1).get(0);
 
-    gateway.startUpload(List.of(new byte[4], packet), false, 60_000).join();
-
-    double spooledBytes = gateway.getSpoolBytes("unopened");
+    gateway.startUpload(List.of(new byte[4], packet), 60_000).join();
+    waitUntil(() -> gateway.getSpoolBytes("refused") > 0);
+    double spooledBytes = gateway.getSpoolBytes("refused");
     overload.complete(null);
+
     assertThat(spooledBytes).isEqualTo(Integer.BYTES + Short.BYTES + Long.BYTES + packet.length);
   }
 
@@ -693,6 +718,21 @@ class PacketPipelineTest {
 
     waitUntil(gateway.spool::isEmpty);
     assertThat(cluster.decisions).hasSize(1);
+  }
+
+  /** Returns once the shard has rejected one admitted payment as overloaded until its timeout. */
+  private void saturateShard(int shard) {
+    List<byte[]> packets = cluster.createPackets(shard, 1);
+    cluster.saturatedShards.add(shard);
+    assertThat(gateway.startUpload(packets, 60_000).join()).isEqualTo(IN_PROGRESS);
+  }
+
+  /** Repeats a packet that its shard has received, with a timeout that has passed. */
+  private CompletableFuture<UploadAnswer> startAdmittedUpload() {
+    List<byte[]> packets = cluster.createPackets(1, 1);
+    gateway.startUpload(packets, 1);
+    waitUntil(() -> cluster.submittedPaymentCount.get() == 1);
+    return gateway.startUpload(packets, 1);
   }
 
   private List<UploadResult> uploadRequests(int requestCount, int packetCount) {
@@ -729,7 +769,7 @@ class PacketPipelineTest {
   private void restartGateway() throws IOException {
     gateway.close();
     cluster.restartClient();
-    gateway = new PipelineFixture(cluster, directory, MAX_PARTITION_BYTES);
+    gateway = new IntakeFixture(cluster, directory, MAX_PARTITION_BYTES);
   }
 
   private List<Verdict> getVerdicts(List<byte[]> packets) {
