@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.offpay.protocol.PacketHeader;
 import org.offpay.protocol.encoding.MalformedMessageException;
 import org.offpay.protocol.sync.DatagramToken;
+import org.offpay.protocol.sync.SyncExtensions;
 import org.offpay.protocol.sync.SyncRefusal;
 import org.offpay.protocol.sync.SyncRequest;
 import org.offpay.protocol.sync.SyncResponse;
@@ -35,6 +37,15 @@ public final class DatagramExchange {
   /** The timeout before a round trip is measured, and the silence after which HTTPS starts. */
   public static final long FIRST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /**
+   * The silence after which an empty request asks another site which gateways are down or busy. Its
+   * answer waits for no shard, so it costs that gateway next to nothing and takes one round trip.
+   */
+  private static final long QUERY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private static final SyncRequest QUERY =
+      new SyncRequest(Collections.emptyList(), 0, null, null, SyncExtensions.EMPTY);
+
   /** The silence after which one datagram goes to another site, as in RFC 8305. */
   private static final long PROBE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
@@ -49,8 +60,11 @@ public final class DatagramExchange {
 
   private static final int MAX_ATTEMPT_COUNT = 4;
 
-  /** A datagram to send now. */
-  public record Transmission(int gatewayIndex, byte[] datagram) {}
+  /**
+   * A datagram to send now. If {@code isQuery}, it has no part of the request, and gets no {@link
+   * Answer}.
+   */
+  public record Transmission(int gatewayIndex, byte[] datagram, boolean isQuery) {}
 
   /**
    * A response to the request that holds the packets at {@code packetIndexes}. If packets are still
@@ -99,6 +113,7 @@ public final class DatagramExchange {
   private record Probe(Slot slot, int gatewayIndex, long sentAtNanos) {}
 
   private final Cipher cipher;
+  private final Random random;
   private final DatagramToken token;
   private final GatewaySelector selector;
   private final int gatewayCount;
@@ -112,6 +127,7 @@ public final class DatagramExchange {
   private final BitSet responsiveGateways = new BitSet();
 
   private @Nullable Probe probe;
+  private byte @Nullable [] query;
   private int gatewayIndex;
   private int window = MAX_UNANSWERED_COUNT;
   private long windowReducedAtNanos = Long.MIN_VALUE;
@@ -137,6 +153,7 @@ public final class DatagramExchange {
       throw new IllegalArgumentException("the request does not fit in datagrams");
     }
     this.cipher = cipher;
+    this.random = random;
     this.token = token;
     this.selector = selector;
     gatewayCount = selector.getGatewayCount();
@@ -152,17 +169,9 @@ public final class DatagramExchange {
               null,
               isFirst ? whole.section() : null,
               whole.extensions());
-      int datagramLength =
-          Math.min(
-              DatagramToken.MAX_DATAGRAM_LENGTH,
-              SyncResponse.computeMaxLength(part, allowanceCount)
-                  + DatagramToken.RESPONSE_OVERHEAD);
-      byte[] encoded = part.encodePadded(datagramLength - DatagramToken.REQUEST_OVERHEAD);
       unanswered.add(
           new Slot(
-              IntStream.range(start, end).toArray(),
-              part,
-              token.encryptRequest(cipher, random, encoded)));
+              IntStream.range(start, end).toArray(), part, encryptRequest(part, allowanceCount)));
     }
   }
 
@@ -199,8 +208,14 @@ public final class DatagramExchange {
         slot.isUnambiguous = !slot.triedGateways.get(slot.gatewayIndex);
         slot.triedGateways.set(slot.gatewayIndex);
         contactedGateways.set(slot.gatewayIndex);
-        return new Transmission(slot.gatewayIndex, slot.datagram);
+        return new Transmission(slot.gatewayIndex, slot.datagram, /* isQuery= */ false);
       }
+    }
+    if (getQueryDelayNanos(nowNanos) <= 0) {
+      query = encryptRequest(QUERY, 0);
+      int index =
+          selector.selectNext(gatewayIndex, unreachableGateways, contactedGateways, nowNanos);
+      return new Transmission(index, query, /* isQuery= */ true);
     }
     return getProbeDelayNanos(nowNanos) <= 0 ? sendProbe(nowNanos) : null;
   }
@@ -210,7 +225,8 @@ public final class DatagramExchange {
    * is 0 if the exchange is over: all is answered, or the rest has failed or is out of time.
    */
   public long getWaitNanos(long nowNanos) {
-    long waitNanos = Math.max(1, getProbeDelayNanos(nowNanos));
+    long waitNanos =
+        Math.max(1, Math.min(getQueryDelayNanos(nowNanos), getProbeDelayNanos(nowNanos)));
     for (Slot slot : listInWindow()) {
       long delayNanos = getDelayNanos(slot, nowNanos);
       if (delayNanos > 0) {
@@ -223,13 +239,20 @@ public final class DatagramExchange {
     return Math.max(0, Math.min(waitNanos, deadlineNanos - nowNanos));
   }
 
-  /** Returns null unless {@code received} is an authentic answer to a datagram that awaits one. */
+  /**
+   * Returns null unless {@code received} is an authentic answer to a datagram that awaits one.
+   * Datagrams may be due afterwards in any case.
+   */
   public @Nullable Answer acceptDatagram(byte[] received, int sourceIndex, long nowNanos) {
     for (Slot slot : unanswered) {
       byte[] plaintext = token.decryptResponse(cipher, slot.datagram, received);
       if (plaintext != null) {
         return acceptResponse(slot, plaintext, sourceIndex, nowNanos);
       }
+    }
+    byte[] advice = query == null ? null : token.decryptResponse(cipher, query, received);
+    if (advice != null) {
+      acceptAdvice(advice, sourceIndex, nowNanos);
     }
     return null;
   }
@@ -258,6 +281,42 @@ public final class DatagramExchange {
   /** Returns whether any datagram has been answered. */
   public boolean hasAnswer() {
     return answeredAtNanos != Long.MIN_VALUE;
+  }
+
+  private byte[] encryptRequest(SyncRequest request, int allowanceCount) {
+    int datagramLength =
+        Math.min(
+            DatagramToken.MAX_DATAGRAM_LENGTH,
+            SyncResponse.computeMaxLength(request, allowanceCount)
+                + DatagramToken.RESPONSE_OVERHEAD);
+    return token.encryptRequest(
+        cipher, random, request.encodePadded(datagramLength - DatagramToken.REQUEST_OVERHEAD));
+  }
+
+  /** Starts afresh at another gateway if the answer to the query advises against the silent one. */
+  private void acceptAdvice(byte[] plaintext, int sourceIndex, long nowNanos) {
+    try {
+      selector.recordAdvice(SyncResponse.decode(QUERY, plaintext).getAvoidedGateways(), nowNanos);
+    } catch (MalformedMessageException e) {
+      return;
+    }
+    responsiveGateways.set(sourceIndex);
+    int silentIndex = gatewayIndex;
+    if (!hasAnswer() && selector.isAdvisedAgainst(silentIndex, nowNanos)) {
+      avoidGateway(silentIndex, nowNanos);
+      if (gatewayIndex != silentIndex) {
+        restartDatagrams(silentIndex);
+      }
+    }
+  }
+
+  /** Returns {@link Long#MAX_VALUE} if no query is to be sent. */
+  private long getQueryDelayNanos(long nowNanos) {
+    long probeDelayNanos = getProbeDelayNanos(nowNanos);
+    // Advice names gateways by their ids, which only the bank's list relates to URLs.
+    return query != null || probeDelayNanos == Long.MAX_VALUE || !selector.getDirectory().hasSites()
+        ? Long.MAX_VALUE
+        : probeDelayNanos - PROBE_DELAY_NANOS + QUERY_DELAY_NANOS;
   }
 
   private @Nullable Answer acceptResponse(
@@ -351,7 +410,7 @@ public final class DatagramExchange {
     probe = new Probe(first, index, nowNanos);
     first.triedGateways.set(index);
     contactedGateways.set(index);
-    return new Transmission(index, first.datagram);
+    return new Transmission(index, first.datagram, /* isQuery= */ false);
   }
 
   private int selectDestination(Slot slot, long nowNanos) {

@@ -104,7 +104,7 @@ public final class GatewaySelector {
     return (int) Math.ceil((double) waitNanos / TimeUnit.SECONDS.toNanos(1));
   }
 
-  private void recordAdvice(long avoidedMask, long nowNanos) {
+  synchronized void recordAdvice(long avoidedMask, long nowNanos) {
     advisedMask = avoidedMask;
     advisedUntilNanos = nowNanos + MEMORY_NANOS;
   }

@@ -259,9 +259,35 @@ class DatagramExchangeTest {
     DatagramExchange exchange = createExchange(1);
     pollAll(exchange, 0);
 
+    Transmission query = pollAll(exchange, MILLISECONDS.toNanos(100)).get(0);
+    exchange.acceptDatagram(answerDatagram(query, null, 0), 2, MILLISECONDS.toNanos(120));
+
+    assertThat(query.gatewayIndex()).isEqualTo(2);
+    assertThat(pollAll(exchange, MILLISECONDS.toNanos(299))).isEmpty();
     assertThat(pollAll(exchange, MILLISECONDS.toNanos(300)))
         .extracting(Transmission::gatewayIndex)
         .containsExactly(2);
+  }
+
+  @Test
+  void acceptDatagram_queryReportsTheSilentGatewayDown_movesTheWholeWindowAfterOneRoundTrip() {
+    selector = TestGateways.createSelector("abc", random);
+    avoidedMask = 0b001;
+    DatagramExchange exchange = createExchange(60);
+    pollAll(exchange, 0);
+    long nowNanos = exchange.getWaitNanos(0);
+    Transmission query = pollAll(exchange, nowNanos).get(0);
+    byte[] advice = answerDatagram(query, null, 0);
+
+    assertThat(exchange.acceptDatagram(advice, query.gatewayIndex(), nowNanos)).isNull();
+
+    assertThat(nowNanos).isEqualTo(MILLISECONDS.toNanos(100));
+    assertThat(decryptRequest(query).packets()).isEmpty();
+    assertThat(advice.length).isLessThanOrEqualTo(query.datagram().length);
+    assertThat(pollAll(exchange, nowNanos))
+        .extracting(Transmission::gatewayIndex)
+        .hasSize(10)
+        .containsOnly(query.gatewayIndex());
   }
 
   @Test

@@ -97,6 +97,7 @@ final class DatagramSync {
   void handleAnswer(byte[] received, int gateway, int datagramLength) {
     DatagramExchange.Answer answer = exchange.acceptDatagram(received, gateway, System.nanoTime());
     if (answer == null) {
+      advanceExchange();
       return;
     }
     if (received.length > datagramLength) {
@@ -127,7 +128,9 @@ final class DatagramSync {
     for (Transmission sent : transmissions) {
       link.getPort(sent.gatewayIndex(), phone).stopAwaiting(sent.datagram());
     }
-    activity.recordDatagrams(transmissions.size(), transmissions.size() - sentDatagrams.size());
+    int queryCount = (int) transmissions.stream().filter(Transmission::isQuery).count();
+    activity.recordDatagrams(
+        transmissions.size(), transmissions.size() - queryCount - sentDatagrams.size());
   }
 
   private void handleTimeout() {
@@ -143,10 +146,12 @@ final class DatagramSync {
   }
 
   private void sendDatagram(Transmission next) {
-    listener.handleSend(next.gatewayIndex());
-    sentDatagrams.add(next.datagram());
     transmissions.add(next);
-    lastSendMicros = HistoryClock.getMicros();
+    if (!next.isQuery()) {
+      listener.handleSend(next.gatewayIndex());
+      sentDatagrams.add(next.datagram());
+      lastSendMicros = HistoryClock.getMicros();
+    }
     link.getPort(next.gatewayIndex(), phone).sendDatagram(this, next.datagram());
   }
 
