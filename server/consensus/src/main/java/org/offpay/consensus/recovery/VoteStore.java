@@ -115,9 +115,16 @@ public final class VoteStore implements RaftMetaStorage, Closeable {
     return setTermAndVotedFor(getTerm(), peer);
   }
 
+  /**
+   * A voter stores a candidate's term, and then its vote. The first write already rules out any
+   * vote in that term after a restart, so the second needs no fsync.
+   */
   @Override
   public synchronized boolean setTermAndVotedFor(long term, PeerId peer) {
-    int nodeId = peer.isEmpty() ? VoterState.NO_VOTE : Members.toNodeId(peer);
+    if (term == state.term() && state.votedNodeId() == VoterState.UNRECORDED_VOTE) {
+      return true;
+    }
+    int nodeId = peer.isEmpty() ? VoterState.UNRECORDED_VOTE : Members.toNodeId(peer);
     return failureHandler.runOrFail(() -> saveState(new VoterState(term, nodeId, state.floor())));
   }
 

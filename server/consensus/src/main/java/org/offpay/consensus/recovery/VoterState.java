@@ -18,6 +18,10 @@ import org.offpay.io.FileIo;
  */
 public record VoterState(long term, int votedNodeId, EntryId floor) {
   static final int NO_VOTE = -1;
+
+  /** The replica may have voted in this term. No node has this id, the library's highest. */
+  static final int UNRECORDED_VOTE = 0xffff;
+
   static final VoterState INITIAL = new VoterState(0, NO_VOTE, EntryId.NONE);
 
   /** Returns null if {@code file} has never been written. */

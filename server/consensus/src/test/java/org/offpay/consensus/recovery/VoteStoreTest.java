@@ -2,6 +2,7 @@ package org.offpay.consensus.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.alipay.sofa.jraft.entity.PeerId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,6 +47,26 @@ class VoteStoreTest {
           assertThat(votes.getVotedFor()).isEqualTo(Members.toPeer(2));
           assertThat(votes.getFloor()).isEqualTo(new EntryId(4, 20));
           assertThat(votes.findRecoveryCause()).hasValue("its previous recovery is unfinished");
+        });
+  }
+
+  @Test
+  void setVotedFor_afterANewTerm_needsNoWriteAndLeavesNoVoteAfterARestart() throws IOException {
+    Path file = directory.resolve("vote");
+    runProcess(
+        (votes, record) -> {
+          votes.setTermAndVotedFor(5, PeerId.emptyPeer());
+          byte[] content = Files.readAllBytes(file);
+          assertThat(votes.setVotedFor(Members.toPeer(1))).isTrue();
+          assertThat(file).hasBinaryContent(content);
+        });
+
+    runProcess(
+        (votes, record) -> {
+          assertThat(votes.getTerm()).isEqualTo(5);
+          assertThat(votes.getVotedFor().isEmpty()).isFalse();
+          assertThat(votes.getVotedFor()).isNotEqualTo(Members.toPeer(1));
+          assertThat(votes.findRecoveryCause()).isEmpty();
         });
   }
 
