@@ -22,8 +22,10 @@ import javax.net.ssl.SSLSocket;
 import org.offpay.admin.provision.CertificateAuthority;
 import org.offpay.admin.provision.ClusterProvisioner;
 import org.offpay.admin.provision.IssuedCertificate;
+import org.offpay.admin.provision.PemFiles;
 import org.offpay.client.ClientTls;
 import org.offpay.cluster.config.Address;
+import org.offpay.cluster.config.FileNames;
 import org.offpay.cluster.config.Topology;
 import org.offpay.cluster.monitoring.CertificateMetrics;
 import org.offpay.cluster.tls.Identity;
@@ -186,13 +188,11 @@ public final class CertificateOperations {
           "{} has no record of serial number {}: check it for typing errors",
           directory.getOfflineDirectory(),
           serialNumber);
-      updateTopology(topology -> topology.revokeCertificates(List.of(serialNumber)));
+      updateTopology(directory, topology -> topology.revokeCertificates(List.of(serialNumber)));
       return new Revocation(List.of(serialNumber), false);
     }
     boolean isServer = ServerId.isServerName(nameOrSerialNumber);
-    boolean isFormerServer =
-        isServer
-            && !ServerId.listServers(fetchTopology()).contains(ServerId.parse(nameOrSerialNumber));
+
     if (selected.isEmpty() && !isServer) {
       throw new IllegalArgumentException(
           "no certificate has the name or serial number " + nameOrSerialNumber);
@@ -204,15 +204,42 @@ public final class CertificateOperations {
     boolean coversHolder = isServer || selected.get(0).identity().name().equals(nameOrSerialNumber);
     List<String> serialNumbers = listSerialNumbers(selected);
     updateTopology(
+        directory,
         topology -> {
           Topology revoked = topology.revokeCertificates(serialNumbers);
-          if (isServer && !isFormerServer) {
-            // A member must remain renewable.
-            return revoked.revokeGeneration(nameOrSerialNumber);
-          }
-          return coversHolder ? revoked.revokeHolder(nameOrSerialNumber) : revoked;
+          return coversHolder ? revokeName(revoked, nameOrSerialNumber) : revoked;
         });
     return new Revocation(serialNumbers, coversHolder);
+  }
+
+  /**
+   * As {@link #revokeCertificates}, without the offline directory, which alone knows the issued
+   * names.
+   */
+  public static Revocation revokeUnlisted(ClusterDirectory directory, String nameOrSerialNumber)
+      throws IOException {
+    String serialNumber = nameOrSerialNumber.replace(":", "").toLowerCase(Locale.ROOT);
+    X509Certificate own =
+        PemFiles.readCertificate(directory.getOperatorDirectory().resolve(FileNames.TLS_IDENTITY));
+    if (SERIAL_NUMBER.matcher(serialNumber).matches()) {
+      if (own.getSerialNumber().equals(new BigInteger(serialNumber, 16))) {
+        throw new IllegalArgumentException(
+            "this command itself uses the certificate " + serialNumber);
+      }
+      updateTopology(directory, topology -> topology.revokeCertificates(List.of(serialNumber)));
+      return new Revocation(List.of(serialNumber), false);
+    }
+    if (nameOrSerialNumber.equals(ClusterProvisioner.OPERATOR.name())) {
+      throw new IllegalArgumentException(
+          "offpay itself uses this name: run 'offpay tls renew operator', then revoke the old serial number");
+    }
+    if (!ServerId.isServerName(nameOrSerialNumber)
+        && !CLIENT_NAME.matcher(nameOrSerialNumber).matches()) {
+      throw new IllegalArgumentException(
+          "no certificate can have the name or serial number " + nameOrSerialNumber);
+    }
+    updateTopology(directory, topology -> revokeName(topology, nameOrSerialNumber));
+    return new Revocation(List.of(), true);
   }
 
   /** Revokes the certificates that have been renewed, and returns their serial numbers. */
@@ -221,7 +248,7 @@ public final class CertificateOperations {
     // Selected first, so that a concurrent renewal supersedes nothing after the check.
     List<String> serialNumbers = listSerialNumbers(selectCertificates(current, State.SUPERSEDED));
     waitUntilDeployed(current);
-    updateTopology(topology -> topology.revokeCertificates(serialNumbers));
+    updateTopology(directory, topology -> topology.revokeCertificates(serialNumbers));
     return serialNumbers;
   }
 
@@ -250,7 +277,16 @@ public final class CertificateOperations {
     }
   }
 
-  private void updateTopology(UnaryOperator<Topology> change) throws IOException {
+  /** A member of the topology must remain renewable. */
+  private static Topology revokeName(Topology topology, String name) {
+    return ServerId.isServerName(name)
+            && ServerId.listServers(topology).contains(ServerId.parse(name))
+        ? topology.revokeGeneration(name)
+        : topology.revokeHolder(name);
+  }
+
+  private static void updateTopology(ClusterDirectory directory, UnaryOperator<Topology> change)
+      throws IOException {
     try (ClusterAdmin admin = ClusterAdmin.connect(directory)) {
       admin.updateTopology(change);
       RevocationPropagation.waitForNodes(admin.getLedger(), admin.getLedger().getTopologyWatcher());

@@ -1,21 +1,25 @@
 package org.offpay.admin;
 
+import static java.util.stream.Collectors.toMap;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.offpay.admin.provision.CertificateAuthority;
 import org.offpay.cluster.config.Address;
 import org.offpay.cluster.config.Topology;
 import org.offpay.crypto.keyring.KeyEntry;
 import org.offpay.crypto.keyring.KeyFiles;
+import org.offpay.crypto.keyring.KeyGrant;
 import org.offpay.crypto.keyring.KeyKind;
 import org.offpay.crypto.keyring.KeyRing;
 import org.offpay.crypto.keyring.KeyRingDocument;
@@ -24,8 +28,10 @@ import org.offpay.crypto.keyring.KeyState;
 import org.offpay.crypto.keyring.OfflineKeys;
 import org.offpay.crypto.keyring.OfflineRing;
 import org.offpay.crypto.keyring.Recipient;
+import org.offpay.crypto.keyring.SecretFiles;
 import org.offpay.ledger.api.query.ReadShard;
 import org.offpay.ledgerclient.document.DocumentWatcher;
+import org.offpay.protocol.crypto.SecretBytes;
 import org.offpay.protocol.keys.Curve25519Key;
 import org.offpay.transport.Futures;
 
@@ -36,6 +42,10 @@ public final class KeyOperations {
 
   private final ClusterAdmin admin;
   private final DocumentWatcher<KeyRingDocument> watcher;
+
+  // Unlocked at most once, because each may prompt for a passphrase.
+  private @Nullable SecretBytes offlineSecret;
+  private @Nullable OfflineKeys offlineKeys;
 
   public KeyOperations(ClusterAdmin admin) {
     this.admin = admin;
@@ -101,37 +111,83 @@ public final class KeyOperations {
   public List<Path> shareWithNodes() throws IOException {
     admin.getDirectory().requireOfflineDirectory();
     Topology topology = admin.fetchTopology();
-    List<String> recipientNames = fetchRing().recipients().stream().map(Recipient::name).toList();
-    Map<String, Curve25519Key> wrappingKeysByName = new LinkedHashMap<>();
+    Map<String, Curve25519Key> keysByName =
+        fetchRing().recipients().stream().collect(toMap(Recipient::name, Recipient::publicKey));
     List<Path> files = new ArrayList<>();
     for (ServerId server : ServerId.listServers(topology)) {
+      Path file = KeyFiles.getWrappingKeyFile(admin.getDirectory().getServerDirectory(server));
+      Curve25519Key current = keysByName.get(server.toString());
+      // An earlier change of the ring has made each node a recipient, under its derived key.
       if (server.isNode()
-          && !recipientNames.contains(server.toString())
-          && !isLockedOut(topology, server)) {
-        Path directory = admin.getDirectory().getServerDirectory(server);
-        wrappingKeysByName.put(server.toString(), KeyFiles.createWrappingKey(directory));
-        files.add(KeyFiles.getWrappingKeyFile(directory));
+          && !isLockedOut(topology, server)
+          && (current == null
+              || (!Files.exists(file)
+                  && current.equals(KeyFiles.computePublicKey(deriveWrappingKey(server)))))) {
+        SecretFiles.writeSecret(file, deriveWrappingKey(server));
+        files.add(file);
       }
     }
     if (!files.isEmpty()) {
-      updateRing(editor -> wrappingKeysByName.forEach(editor::addRecipient));
+      updateRing(editor -> {});
     }
     return files;
   }
 
-  /** Commits an idempotent change. */
+  /**
+   * Gives a new server the current keys, and leaves the ring unchanged, so it needs no root key.
+   */
+  void grantKeys(ServerId server) throws IOException {
+    KeyGrant.writeGrant(
+        admin.getDirectory().getServerDirectory(server),
+        server.toString(),
+        deriveWrappingKey(server),
+        fetchDocument(),
+        getOfflineSecret());
+  }
+
+  /**
+   * Commits an idempotent change, after the additions and removals that were made without the root
+   * key.
+   */
   KeyRingDocument updateRing(Consumer<KeyRingEditor> change) {
     Path offlineDirectory = admin.getDirectory().requireOfflineDirectory();
-    OfflineKeys offlineKeys = KeyFiles.readOfflineKeys(offlineDirectory);
+    if (offlineKeys == null) {
+      offlineKeys = KeyFiles.readOfflineKeys(offlineDirectory, getOfflineSecret());
+    }
+    OfflineKeys keys = offlineKeys;
+    Topology topology = admin.fetchTopology();
     return watcher
         .update(
             document -> {
-              KeyRingEditor editor = KeyRingEditor.editRing(offlineKeys, document.decodeRing());
+              KeyRing ring = document.decodeRing();
+              KeyRingEditor editor = KeyRingEditor.editRing(keys, ring);
+              ring.recipients().stream()
+                  .map(Recipient::name)
+                  .filter(name -> ServerId.isServerName(name) && topology.isHolderRevoked(name))
+                  .forEach(editor::removeRecipient);
+              for (ServerId server : ServerId.listServers(topology)) {
+                if (!editor.hasRecipient(server.toString()) && !isLockedOut(topology, server)) {
+                  editor.addRecipient(
+                      server.toString(), KeyFiles.computePublicKey(deriveWrappingKey(server)));
+                }
+              }
               change.accept(editor);
               return saveOffline(offlineDirectory, new KeyRingDocument(editor.signRing()));
             })
         .join()
         .value();
+  }
+
+  private SecretBytes deriveWrappingKey(ServerId server) {
+    return KeyFiles.deriveWrappingKey(
+        getOfflineSecret(), admin.getDirectory().readConfig().clusterId(), server.toString());
+  }
+
+  private SecretBytes getOfflineSecret() {
+    if (offlineSecret == null) {
+      offlineSecret = KeyFiles.readWrappingKey(admin.getDirectory().requireOfflineDirectory());
+    }
+    return offlineSecret;
   }
 
   /**
@@ -154,7 +210,9 @@ public final class KeyOperations {
     List<String> serialNumbers =
         new CertificateAuthority(admin.getDirectory().getPath())
             .listSerialNumbers(server.toString());
-    return !serialNumbers.isEmpty() && topology.revokedCertificates().containsAll(serialNumbers);
+    return !serialNumbers.isEmpty()
+        && serialNumbers.stream()
+            .allMatch(serial -> topology.isCertificateRevoked(serial, server.toIdentity(topology)));
   }
 
   private void waitForAdoption(ServerId server, Address address, long expectedVersion) {

@@ -27,7 +27,11 @@ import org.offpay.cluster.monitoring.MonitoringServer;
 import org.offpay.crypto.keyring.KeyFiles;
 import org.offpay.protocol.keys.Curve25519Key;
 
-/** Adds and removes the servers of a running cluster. Needs the offline directory. */
+/**
+ * Adds and removes the servers of a running cluster. An addition needs the offline directory, but
+ * not the root key in it, and a removal neither. Without that key, the key ring follows at its next
+ * change.
+ */
 public final class TopologyEditor {
   private final ClusterAdmin admin;
   private final ClusterDirectory directory;
@@ -36,7 +40,6 @@ public final class TopologyEditor {
   public TopologyEditor(ClusterAdmin admin) {
     this.admin = admin;
     directory = admin.getDirectory();
-    directory.requireOfflineDirectory();
     authority = new CertificateAuthority(directory.getPath());
   }
 
@@ -44,6 +47,7 @@ public final class TopologyEditor {
    * Writes the directory of a new node, admits it without replicas, and gives it the online keys.
    */
   public ServerId addNode(String spec) throws IOException {
+    directory.requireOfflineDirectory();
     Topology current = admin.fetchTopology();
     for (Node existing : current.nodes()) {
       if (existing.equals(ClusterLayout.parseNode(existing.id(), spec))) {
@@ -66,6 +70,7 @@ public final class TopologyEditor {
    * @param role null for public, or for both while every gateway has both roles
    */
   public ServerId addGateway(String spec, @Nullable GatewayRole role) throws IOException {
+    directory.requireOfflineDirectory();
     Topology current = admin.fetchTopology();
     for (Gateway existing : current.gateways()) {
       GatewayRole expectedRole =
@@ -102,6 +107,7 @@ public final class TopologyEditor {
    * until its old certificate is revoked. Repeating it completes an interrupted change.
    */
   public void setGatewayRole(List<ServerId> servers, GatewayRole role) throws IOException {
+    directory.requireOfflineDirectory();
     Topology current = admin.fetchTopology();
     for (ServerId server : servers) {
       if (server.isNode()) {
@@ -214,7 +220,7 @@ public final class TopologyEditor {
    */
   public void removeServer(ServerId server, ShardMover mover, boolean discardsSpool)
       throws IOException {
-    List<String> serialNumbers = authority.listSerialNumbers(server.toString());
+    List<String> serialNumbers = listSerialNumbers(server.toString());
     Topology current = admin.fetchTopology();
     if (!ServerId.listServers(current).contains(server)
         && (current.isHolderRevoked(server.toString())
@@ -246,8 +252,8 @@ public final class TopologyEditor {
   }
 
   private void deleteServer(ServerId server, UnaryOperator<Topology> change) throws IOException {
-    List<String> serialNumbers = authority.listSerialNumbers(server.toString());
-    if (isKeyRecipient(server)) {
+    List<String> serialNumbers = listSerialNumbers(server.toString());
+    if (hasPlainRootKey() && isKeyRecipient(server)) {
       new KeyOperations(admin).updateRing(editor -> editor.removeRecipient(server.toString()));
     }
     admin.updateTopology(
@@ -259,7 +265,22 @@ public final class TopologyEditor {
     RevocationPropagation.waitForNodes(admin.getLedger(), admin.getLedger().getTopologyWatcher());
   }
 
+  private boolean hasPlainRootKey() {
+    return KeyFiles.hasPlainRootKey(directory.getOfflineDirectory());
+  }
+
+  /** A revocation by name covers the certificates that are not listed here. */
+  private List<String> listSerialNumbers(String name) {
+    return Files.isDirectory(directory.getOfflineDirectory())
+        ? authority.listSerialNumbers(name)
+        : List.of();
+  }
+
   private void addKeyRecipient(ServerId server) throws IOException {
+    if (!hasPlainRootKey()) {
+      new KeyOperations(admin).grantKeys(server);
+      return;
+    }
     Path serverDirectory = directory.getServerDirectory(server);
     Curve25519Key wrappingKey = KeyFiles.createWrappingKey(serverDirectory);
     KeyFiles.writeInitialRing(
@@ -286,16 +307,16 @@ public final class TopologyEditor {
           latest -> {
             Topology changed = latest;
             for (String name : listNonMemberNames(latest, servers)) {
-              changed =
-                  changed.revokeCertificates(authority.listSerialNumbers(name)).revokeHolder(name);
+              changed = changed.revokeCertificates(listSerialNumbers(name)).revokeHolder(name);
             }
             return changed;
           });
     }
     List<String> names = listNonMemberNames(admin.fetchTopology(), servers);
     KeyOperations keys = new KeyOperations(admin);
-    if (keys.fetchRing().recipients().stream()
-        .anyMatch(recipient -> names.contains(recipient.name()))) {
+    if (hasPlainRootKey()
+        && keys.fetchRing().recipients().stream()
+            .anyMatch(recipient -> names.contains(recipient.name()))) {
       keys.updateRing(editor -> names.forEach(editor::removeRecipient));
     }
   }

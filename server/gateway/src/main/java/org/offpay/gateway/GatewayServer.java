@@ -26,7 +26,6 @@ import org.offpay.crypto.CryptoWorkers;
 import org.offpay.crypto.NativeCryptoProvider;
 import org.offpay.crypto.batch.BatchVerifier;
 import org.offpay.crypto.batch.SignatureMetrics;
-import org.offpay.crypto.keyring.KeyFiles;
 import org.offpay.crypto.keyring.KeyRingDocument;
 import org.offpay.crypto.keyring.KeyRingOpener;
 import org.offpay.crypto.keyring.OnlineKeys;
@@ -114,7 +113,7 @@ public final class GatewayServer implements AutoCloseable {
             MonitoringServer.start(
                 config.monitoringAddress(), directory, registry, () -> readinessProblem.get()));
     KeyRingOpener opener =
-        new KeyRingOpener(NativeCryptoProvider.INSTANCE, KeyFiles.readWrappingKey(directory));
+        new KeyRingOpener(NativeCryptoProvider.INSTANCE, directory);
     DocumentType<OnlineKeys> keyType = KeyRingDocument.createOpenedType(opener::openRing);
     OnlineKeys initialKeys = keyType.readInitialValue(directory);
     // Each restore generates new keys.

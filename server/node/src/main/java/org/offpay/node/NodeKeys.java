@@ -12,6 +12,7 @@ import org.offpay.crypto.keyring.KeyFiles;
 import org.offpay.crypto.keyring.KeyRingDocument;
 import org.offpay.crypto.keyring.KeyRingOpener;
 import org.offpay.crypto.keyring.OnlineKeys;
+import org.offpay.crypto.keyring.SecretFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +34,10 @@ final class NodeKeys {
 
   NodeKeys(Path directory) {
     this.directory = directory;
+    // Only here, because repeating a wrong PIN would lock its token.
+    if (hasProtectedKey()) {
+      opener = new KeyRingOpener(NativeCryptoProvider.INSTANCE, directory);
+    }
     Path initialRing = FileNames.getInitialDocumentFile(directory, KeyRingDocument.NAME);
     if (Files.exists(initialRing)) {
       offerRing(ConfigCodec.readBytes(initialRing));
@@ -69,11 +74,11 @@ final class NodeKeys {
       return;
     }
     try {
+      if (opener == null && hasProtectedKey()) {
+        throw new IllegalStateException("a protected wrapping key needs a restart of the node");
+      }
       KeyRingOpener current =
-          opener != null
-              ? opener
-              : new KeyRingOpener(
-                  NativeCryptoProvider.INSTANCE, KeyFiles.readWrappingKey(directory));
+          opener != null ? opener : new KeyRingOpener(NativeCryptoProvider.INSTANCE, directory);
       keys = current.openRing(KeyRingDocument.TYPE.decoder().apply(content));
       opener = current;
       unopenedContent = null;
@@ -85,5 +90,10 @@ final class NodeKeys {
         loggedProblem = problem;
       }
     }
+  }
+
+  private boolean hasProtectedKey() {
+    return KeyFiles.hasWrappingKey(directory)
+        && SecretFiles.isProtected(KeyFiles.getWrappingKeyFile(directory));
   }
 }

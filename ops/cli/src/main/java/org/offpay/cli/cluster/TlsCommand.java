@@ -1,6 +1,7 @@
 package org.offpay.cli.cluster;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
@@ -81,6 +82,15 @@ public final class TlsCommand {
               description = "All certificates of a holder, or one serial number.")
           String selector)
       throws IOException {
+    if (!Files.isDirectory(cluster.getDirectory().getOfflineDirectory())) {
+      Revocation unlisted = CertificateOperations.revokeUnlisted(cluster.getDirectory(), selector);
+      printLine(
+          "Servers refuse every certificate with the %s %s."
+              .formatted(unlisted.coversHolder() ? "name" : "serial number", selector));
+      printLine(
+          "Check that spelling, including its letter case: only offline/ lists what was issued.");
+      return;
+    }
     Revocation revocation = openOperations(cluster).revokeCertificates(selector);
     printRevocation(revocation.serialNumbers());
     if (revocation.coversHolder()) {

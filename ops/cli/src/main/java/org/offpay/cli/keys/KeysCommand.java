@@ -25,7 +25,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** {@code offpay keys}. Each subcommand prints the resulting key ring. */
-@Command(name = "keys", description = "List, rotate, revoke and share the bank's online keys.")
+@Command(
+    name = "keys",
+    description = "List, rotate, revoke and share the bank's online keys, and protect key files.",
+    subcommands = {ProtectCommand.class, ProtectCommand.Unprotect.class})
 public final class KeysCommand {
   private record KeyRow(String kind, int id, String state, @Nullable Long expiresAtMillis) {}
 

@@ -1,5 +1,7 @@
 package org.offpay.crypto.keyring;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,14 +15,13 @@ import org.offpay.cluster.config.FileNames;
 import org.offpay.io.DurableFiles;
 import org.offpay.protocol.crypto.PortableCryptoProvider;
 import org.offpay.protocol.crypto.SecretBytes;
+import org.offpay.protocol.crypto.Sha256;
 import org.offpay.protocol.keys.Curve25519Key;
 
 /** The files that hold the offline keys and each server's wrapping key, readable by their owner. */
 public final class KeyFiles {
-  private static final String ROOT_KEY = "root-key.json";
+  static final String ROOT_KEY = "root-key.json";
   private static final String WRAPPING_KEY = "wrapping-key.json";
-
-  private record SecretFile(byte[] secret) {}
 
   private KeyFiles() {}
 
@@ -42,8 +43,39 @@ public final class KeyFiles {
   }
 
   public static OfflineKeys readOfflineKeys(Path offlineDirectory) {
-    return OfflineKeys.importKeys(
-        readSecret(offlineDirectory.resolve(ROOT_KEY)), readWrappingKey(offlineDirectory));
+    return readOfflineKeys(offlineDirectory, readWrappingKey(offlineDirectory));
+  }
+
+  /**
+   * Reads only the root key, so that a caller that needs {@code wrappingSecret} unlocks it once.
+   */
+  public static OfflineKeys readOfflineKeys(Path offlineDirectory, SecretBytes wrappingSecret) {
+    Path rootFile = offlineDirectory.resolve(ROOT_KEY);
+    if (!Files.exists(rootFile)) {
+      throw new ConfigException(
+          rootFile + " is missing: this command needs the root key, so copy it back");
+    }
+    return OfflineKeys.importKeys(SecretFiles.readSecret(rootFile), wrappingSecret);
+  }
+
+  /** Returns whether the root key is present and needs no passphrase. */
+  public static boolean hasPlainRootKey(Path offlineDirectory) {
+    Path file = offlineDirectory.resolve(ROOT_KEY);
+    return Files.exists(file) && !SecretFiles.isProtected(file);
+  }
+
+  /** Derives a server's wrapping key, so that any copy of the offline directory can wrap for it. */
+  public static SecretBytes deriveWrappingKey(
+      SecretBytes offlineSecret, String clusterId, String serverName) {
+    return new SecretBytes(
+        Sha256.computeMac(
+            offlineSecret.exposeBytes(),
+            ("offpay/v1/wrapping-key " + clusterId + " " + serverName).getBytes(UTF_8)));
+  }
+
+  public static Curve25519Key computePublicKey(SecretBytes wrappingSecret) {
+    return new Curve25519Key(
+        PortableCryptoProvider.INSTANCE.importX25519Key(wrappingSecret).getPublicKey());
   }
 
   static void copyOfflineKeys(Path sourceDirectory, Path targetDirectory) throws IOException {
@@ -62,14 +94,12 @@ public final class KeyFiles {
   }
 
   public static SecretBytes readWrappingKey(Path directory) {
-    return readSecret(directory.resolve(WRAPPING_KEY));
+    return SecretFiles.readSecret(directory.resolve(WRAPPING_KEY));
   }
 
   /** Generates a wrapping key unless {@code directory} has one, and returns its public key. */
   public static Curve25519Key createWrappingKey(Path directory) throws IOException {
-    SecretBytes secret = createSecret(directory.resolve(WRAPPING_KEY));
-    return new Curve25519Key(
-        PortableCryptoProvider.INSTANCE.importX25519Key(secret).getPublicKey());
+    return computePublicKey(createSecret(directory.resolve(WRAPPING_KEY)));
   }
 
   /** Writes the key ring with which a process starts for the first time. */
@@ -94,23 +124,8 @@ public final class KeyFiles {
   /** An existing secret is kept, because it could not be recovered. */
   private static SecretBytes createSecret(Path file) throws IOException {
     if (!Files.exists(file)) {
-      ConfigCodec.write(
-          file, new SecretFile(SecretBytes.generate(new SecureRandom()).exposeBytes()));
+      SecretFiles.writeSecret(file, SecretBytes.generate(new SecureRandom()));
     }
-    return readSecret(file);
-  }
-
-  @SuppressWarnings("UnusedException")
-  private static SecretBytes readSecret(Path file) {
-    byte[] content = ConfigCodec.readBytes(file);
-    try {
-      return new SecretBytes(
-          ConfigCodec.decode(content, SecretFile.class, file.toString()).secret());
-    } catch (RuntimeException e) {
-      // The parser's message quotes the content, so neither it nor the cause is passed on.
-      throw new ConfigException(
-          file
-              + " is damaged: expected JSON with format_version 1 and a Base64 secret of 32 bytes");
-    }
+    return SecretFiles.readSecret(file);
   }
 }

@@ -173,6 +173,10 @@ public final class KeyRingEditor {
     return this;
   }
 
+  public boolean hasRecipient(String name) {
+    return wrappingKeysByName.containsKey(name);
+  }
+
   /** Gives the server {@code name} every key. */
   public KeyRingEditor addRecipient(String name, Curve25519Key wrappingKey) {
     Curve25519Key existing = wrappingKeysByName.putIfAbsent(name, wrappingKey);

@@ -1,5 +1,6 @@
 package org.offpay.crypto.keyring;
 
+import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.offpay.protocol.crypto.CryptoProvider;
 import org.offpay.protocol.crypto.SecretBytes;
@@ -11,9 +12,21 @@ import org.offpay.protocol.crypto.SecretBytes;
 public final class KeyRingOpener {
   private final CryptoProvider crypto;
   private final SecretBytes wrappingSecret;
+  private final @Nullable KeyGrant grant;
   private @Nullable KeyRing latest;
 
   public KeyRingOpener(CryptoProvider crypto, SecretBytes wrappingSecret) {
+    this(crypto, wrappingSecret, null);
+  }
+
+  /** Reads the wrapping key in a server's directory, and its {@link KeyGrant} if it has one. */
+  public KeyRingOpener(CryptoProvider crypto, Path serverDirectory) {
+    this(crypto, KeyFiles.readWrappingKey(serverDirectory), KeyGrant.findGrant(serverDirectory));
+  }
+
+  private KeyRingOpener(
+      CryptoProvider crypto, SecretBytes wrappingSecret, @Nullable KeyGrant grant) {
+    this.grant = grant;
     this.crypto = crypto;
     this.wrappingSecret = wrappingSecret;
   }
@@ -26,7 +39,8 @@ public final class KeyRingOpener {
           "key ring is version %d of bank %s, expected at least version %d of bank %s"
               .formatted(ring.version(), ring.getBankId(), latest.version(), latest.getBankId()));
     }
-    OnlineKeys keys = new OnlineKeys(crypto, ring, wrappingSecret);
+    OnlineKeys keys =
+        new OnlineKeys(crypto, grant == null ? ring : grant.extendRing(ring), wrappingSecret);
     latest = ring;
     return keys;
   }
