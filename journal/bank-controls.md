@@ -36,4 +36,4 @@ So the row stays under a digest of the reference. The archive is immutable, whic
 ## The block on sales
 
 A sale is offline, so only the seller's phone can refuse it. Withholding the payee certificate would not help, as the phone has one, and a deny list of payees would
-need a change of every payer's phone.
+need a change of every payer's phone. The block inverts the version of the wallet's identity, so it needs no field in a datagram, and a phone fetches it like a new name.

@@ -33,6 +33,7 @@ export interface PayeeIdentity {
   wallet: string;
   certificate: string;
   device?: { name: string; may_refund: boolean };
+  sales_blocked?: boolean;
 }
 
 export interface IssuedAllowance {

@@ -47,6 +47,7 @@ export interface Settings {
     /** The largest unsettled total to accept from one payer. */
     payerLimit?: number;
     currentRequestId?: string;
+    isSalesBlocked?: boolean;
     /** The requests that a new code has replaced, until they are marked `isAbandoned`. */
     abandonedIds?: string[];
     statementCursor?: string;

@@ -147,8 +147,11 @@ export async function signSection(signer, holdings, claims) {
 }
 
 /** @param {Omit<PayeeCertificate, "signature">} certificate */
-export function computeIdentityVersion(certificate) {
-  return computeVersion(PAYEE_CERTIFICATE.body.encode(certificate));
+export async function computeIdentityVersion(certificate, isSalesBlocked = false) {
+  const version = await computeVersion(PAYEE_CERTIFICATE.body.encode(certificate));
+  return isSalesBlocked
+    ? version.replace(/./g, (digit) => (15 - parseInt(digit, 16)).toString(16))
+    : version;
 }
 
 /** @param {Pick<Allowance, "firstSerial" | "signingKeyId">[]} allowances unreleased */

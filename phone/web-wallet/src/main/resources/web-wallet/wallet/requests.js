@@ -25,6 +25,9 @@ const REQUEST_RETENTION_MILLIS = 60 * DAY_MILLIS;
 export function requestPayment(store, amount, abandonedId) {
   return store.runExclusive(async () => {
     const { account, bank, publicKey, signer, nowMillis } = await store.readContext();
+    if (account.isSalesBlocked) {
+      throw new WalletError("The bank has stopped this wallet's sales. Contact your bank.");
+    }
     const maxAmount = Math.min(bank.maxPaymentAmount, bank.maxCeiling);
     if (amount > maxAmount) {
       throw new WalletError(

@@ -205,7 +205,10 @@ export class SyncSession {
     await storeUsages(store, usages);
     this.#usages = usages;
     if (updates.identity) {
-      await store.updateSetting("account", await decodeIdentity(store, updates.identity));
+      await store.updateSetting("account", {
+        ...(await decodeIdentity(store, updates.identity)),
+        isSalesBlocked: updates.identity.sales_blocked === true,
+      });
     }
     if (updates.deny_list) await storeDenyList(store, updates.deny_list);
     if (updates.statement) {
@@ -270,11 +273,11 @@ async function createRequest(store, packets, { cursor }, { statementLimit, hasSe
 
 /** @param {Store} store */
 async function readVersions(store) {
-  const { certificate } = await store.requireSetting("account");
+  const { certificate, isSalesBlocked } = await store.requireSetting("account");
   const records = await store.database.getAll("allowances");
   return {
     denyList: await getDenyListChecksum(store),
-    identity: await computeIdentityVersion(certificate),
+    identity: await computeIdentityVersion(certificate, isSalesBlocked),
     allowances: await computeAllowancesVersion(records.map((record) => record.allowance)),
     statement: await getStatementVersion(store),
   };

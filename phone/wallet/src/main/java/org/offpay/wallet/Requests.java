@@ -21,6 +21,10 @@ record Requests(Device device, StoreTransaction rows) {
   private static final int MAX_ORDER_REFERENCE_LENGTH = 256;
 
   PaymentRequest requestPayment(long amount) {
+    if (Schema.SALES_BLOCK.find(rows).isPresent()) {
+      throw new WalletException(
+          Code.NOT_PERMITTED, "the bank has stopped this wallet's sales; contact the bank");
+    }
     requirePayableAmount(amount);
     BankKeys keys = Schema.BANK_KEYS.get(rows);
     PayeeCertificate certificate = Schema.CERTIFICATE.get(rows);

@@ -140,6 +140,8 @@ final class Schema {
       new Cell<>(96, Schema::encodeBankInfo, reader -> readJson(reader, BankInfo.class));
   static final Cell<Long> STATEMENT_VERSION = createLongCell(97);
   static final Cell<Long> HTTPS_STATUS_MILLIS = createLongCell(98);
+  // Present while the bank allows no new sale.
+  static final Cell<Long> SALES_BLOCK = createLongCell(110);
   static final Cell<List<DatagramToken>> DATAGRAM_TOKENS =
       new Cell<>(
           99,

@@ -90,6 +90,16 @@ record StoredAccount(Device device, StoreTransaction rows) {
     }
   }
 
+  /** Only a sync response states a block on sales. */
+  void storeSynchronizedIdentity(PayeeIdentity identity) {
+    storeIdentity(identity);
+    if (Boolean.TRUE.equals(identity.salesBlocked())) {
+      Schema.SALES_BLOCK.put(rows, 1L);
+    } else {
+      Schema.SALES_BLOCK.delete(rows);
+    }
+  }
+
   private void storeCertificate(PayeeCertificate certificate) {
     requireBankSignature(certificate);
     Schema.CERTIFICATE.put(rows, certificate);

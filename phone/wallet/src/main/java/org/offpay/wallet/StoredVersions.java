@@ -43,7 +43,9 @@ record StoredVersions(Device device, StoreTransaction rows) {
                     record.getTerms().firstSerial(), record.signedAllowance().signingKeyId()));
     return new WalletVersions(
         new DenyListStore(device, rows).getChecksum(),
-        WalletVersions.computeDigest(Schema.CERTIFICATE.get(rows).encodeBody()),
+        WalletVersions.markIdentity(
+            WalletVersions.computeDigest(Schema.CERTIFICATE.get(rows).encodeBody()),
+            Schema.SALES_BLOCK.find(rows).isPresent()),
         WalletVersions.digestAllowances(signingKeyIds),
         getStatementVersion());
   }

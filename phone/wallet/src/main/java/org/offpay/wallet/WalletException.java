@@ -18,7 +18,9 @@ public final class WalletException extends RuntimeException {
     CURRENCY_MISMATCH,
     /** No allowance of the bank could pay the amount. */
     AMOUNT_OVER_LIMIT,
-    /** An added device cannot load, and refunds only if the bank gave it that right. */
+    /**
+     * An added device cannot load, and refunds only with that right. The bank can also stop sales.
+     */
     NOT_PERMITTED,
     UNKNOWN_REQUEST,
     /** A request id or a reference was used before, with other terms or a final result. */

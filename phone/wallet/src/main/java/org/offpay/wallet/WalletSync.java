@@ -20,6 +20,7 @@ import org.offpay.api.wallet.IssuedAllowance;
 import org.offpay.api.wallet.SyncUpdates;
 import org.offpay.client.SyncClient;
 import org.offpay.client.SyncHandler;
+import org.offpay.client.SyncHandler.Need;
 import org.offpay.client.WalletCalls;
 import org.offpay.protocol.Payment;
 import org.offpay.protocol.Verdict;
@@ -292,7 +293,7 @@ final class WalletSync implements SyncHandler {
     device.updateStore(
         rows -> {
           if (updates.identity() != null) {
-            new StoredAccount(device, rows).storeIdentity(updates.identity());
+            new StoredAccount(device, rows).storeSynchronizedIdentity(updates.identity());
           }
           storeStatus(rows, status);
           Long listMillis = updates.denyListIssuedAtMillis();

@@ -125,7 +125,9 @@ public class SectionReader {
 
   public @Nullable PayeeIdentity findIdentityUpdate(StatusRead read, SyncHoldings holdings) {
     return holdings.versions().lacksIdentity(read.status().versions())
-        ? bank.enrolments().certifyPayee(wallet, read.state().profile(), read.state().device())
+        ? bank.enrolments()
+            .certifyPayee(wallet, read.state().profile(), read.state().device())
+            .withSalesBlocked(read.state().blocksSales())
         : null;
   }
 
@@ -198,7 +200,9 @@ public class SectionReader {
     WalletVersions versions =
         new WalletVersions(
             denyList == null ? WalletVersions.UNKNOWN : denyList.getChecksum(),
-            bank.enrolments().computeIdentityVersion(wallet, state.profile(), claims.key()),
+            WalletVersions.markIdentity(
+                bank.enrolments().computeIdentityVersion(wallet, state.profile(), claims.key()),
+                state.blocksSales()),
             WalletVersions.digestAllowances(signingKeyIds),
             state.transferTotal());
     return new StatusRead(new SyncStatus(state.timeMillis(), versions, usages), state, denyList);

@@ -70,9 +70,7 @@ import org.offpay.ledger.api.query.ReadPendingCredits;
 import org.offpay.ledger.api.query.ReadRecipient;
 import org.offpay.ledger.api.query.ReadRestoreStatus;
 import org.offpay.ledger.api.query.ReadShard;
-import org.offpay.ledger.api.query.ReadStatementSources;
 import org.offpay.ledger.api.query.ReadStatusCause;
-import org.offpay.ledger.api.query.ReadSyncState;
 import org.offpay.ledger.api.query.ReadWallet;
 import org.offpay.ledger.api.query.ReadWalletSettings;
 import org.offpay.ledger.api.query.ShardState;
@@ -378,9 +376,8 @@ final class Shard {
     handlers.add(ReadPendingCredits.class, query -> transfers.readPendingCredits(query.wallet()));
     handlers.add(ListPendingCredits.class, transfers::listPendingCredits);
     handlers.add(ListAllowances.class, allowances::list);
-    SyncStates syncStates = new SyncStates(format, clock, wallets, devices, allowances, transfers);
-    handlers.add(ReadSyncState.class, syncStates::readState);
-    handlers.add(ReadStatementSources.class, syncStates::readSources);
+    new SyncStates(format, clock, wallets, settings, devices, allowances, transfers)
+        .addHandlers(handlers);
   }
 
   private void addKeyHandlers() {

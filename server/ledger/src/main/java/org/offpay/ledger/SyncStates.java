@@ -6,6 +6,7 @@ import org.offpay.ledger.api.DeviceRecord;
 import org.offpay.ledger.api.EntryFormat;
 import org.offpay.ledger.api.WalletProfile;
 import org.offpay.ledger.api.query.PendingCredits;
+import org.offpay.ledger.api.query.ReadLegacySyncState;
 import org.offpay.ledger.api.query.ReadStatementSources;
 import org.offpay.ledger.api.query.ReadSyncState;
 import org.offpay.protocol.WalletId;
@@ -15,11 +16,18 @@ record SyncStates(
     ShardFormat format,
     ShardClock clock,
     Wallets wallets,
+    SettingsRows settings,
     Devices devices,
     Allowances allowances,
     Transfers transfers) {
 
-  ReadSyncState.Result readState(ReadSyncState query) {
+  void addHandlers(RequestHandlers handlers) {
+    handlers.add(ReadSyncState.class, this::readState);
+    handlers.add(ReadLegacySyncState.class, this::readLegacyState);
+    handlers.add(ReadStatementSources.class, this::readSources);
+  }
+
+  private ReadSyncState.Result readState(ReadSyncState query) {
     WalletId wallet = query.wallet();
     WalletProfile profile = wallets.getProfile(wallet);
     DeviceRecord device =
@@ -32,10 +40,22 @@ record SyncStates(
         device == null ? allowances.listUsages(wallet) : List.of(),
         format.isAtLeast(EntryFormat.V4) ? computeStatementVersion(wallet) : -1,
         transfers.getShardCount(),
-        clock.getTimeMillis());
+        clock.getTimeMillis(),
+        settings.getRestrictions(wallet).blocksSales());
   }
 
-  ReadStatementSources.Result readSources(ReadStatementSources query) {
+  private ReadLegacySyncState.Result readLegacyState(ReadLegacySyncState query) {
+    ReadSyncState.Result state = readState(new ReadSyncState(query.wallet(), query.publicKey()));
+    return new ReadLegacySyncState.Result(
+        state.profile(),
+        state.device(),
+        state.allowances(),
+        state.transferTotal(),
+        state.shardCount(),
+        state.timeMillis());
+  }
+
+  private ReadStatementSources.Result readSources(ReadStatementSources query) {
     WalletId wallet = query.wallet();
     long version = format.isAtLeast(EntryFormat.V4) ? computeStatementVersion(wallet) : -1;
     return new ReadStatementSources.Result(

@@ -11,12 +11,25 @@ public record PayeeIdentity(
     WalletId wallet,
     String displayName,
     PayeeCertificate certificate,
-    @JsonPropertyDescription("Absent for the wallet's primary key.")
-        @Nullable WalletDevice device) {
+    @JsonPropertyDescription("Absent for the wallet's primary key.") @Nullable WalletDevice device,
+    @JsonPropertyDescription("Only in a sync response: true if the bank allows no new sale.")
+        @Nullable Boolean salesBlocked) {
   @JsonCreator
   public PayeeIdentity {}
 
   public PayeeIdentity(WalletId wallet, String displayName, PayeeCertificate certificate) {
     this(wallet, displayName, certificate, null);
+  }
+
+  public PayeeIdentity(
+      WalletId wallet,
+      String displayName,
+      PayeeCertificate certificate,
+      @Nullable WalletDevice device) {
+    this(wallet, displayName, certificate, device, null);
+  }
+
+  public PayeeIdentity withSalesBlocked(boolean isBlocked) {
+    return new PayeeIdentity(wallet, displayName, certificate, device, isBlocked ? true : null);
   }
 }

@@ -28,9 +28,7 @@ public final class SyncExtensions {
     /** In a response: the gateways that a phone should avoid. */
     GATEWAYS(3),
     /** In a request over HTTPS, and empty: a credit in transit also outdates the statement. */
-    CREDITS_IN_TRANSIT(4),
-    /** In a response with a status, and empty: the bank has blocked the wallet's sales. */
-    SALES_BLOCKED(5);
+    CREDITS_IN_TRANSIT(4);
 
     private final int code;
 

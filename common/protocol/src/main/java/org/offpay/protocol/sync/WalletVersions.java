@@ -10,7 +10,8 @@ import org.offpay.protocol.encoding.ByteWriter;
  * The versions of a wallet's data, as a phone or the bank has it.
  *
  * @param denyList the list's checksum; {@link #UNKNOWN} if the gateway has no list yet
- * @param identity the {@link #computeDigest} of the payee certificate's body
+ * @param identity the {@link #computeDigest} of the payee certificate's body, after {@link
+ *     #markIdentity}
  * @param statement opaque; {@link #UNKNOWN} on either side makes the phone read the statement
  */
 public record WalletVersions(long denyList, long identity, long allowances, long statement) {
@@ -21,6 +22,13 @@ public record WalletVersions(long denyList, long identity, long allowances, long
   /** Returns the first 8 bytes of the SHA-256 of {@code content}. */
   public static long computeDigest(byte[] content) {
     return Pack.bigEndianToLong(Sha256.computeDigest(content), 0);
+  }
+
+  /**
+   * A block on sales changes the version, so that a phone fetches its identity, which states it.
+   */
+  public static long markIdentity(long certificateDigest, boolean isSalesBlocked) {
+    return isSalesBlocked ? ~certificateDigest : certificateDigest;
   }
 
   /** Returns the version of the unreleased allowances with these signing keys, by first serial. */

@@ -108,7 +108,7 @@ record LoopbackNode(WalletKey walletKey) implements ShardHandler {
         new WalletProfile("warm-up", "warm-up", walletKey.toBytes(), 1, WalletStatus.ACTIVE);
     if (request instanceof ReadSyncState) {
       return new ReadSyncState.Result(
-          profile, null, List.of(new ReadSyncState.Usage(0, 1, 1)), 0, SHARD_COUNT, 0);
+          profile, null, List.of(new ReadSyncState.Usage(0, 1, 1)), 0, SHARD_COUNT, 0, false);
     }
     if (request instanceof ReadStatementSources) {
       return new ReadStatementSources.Result(0, null, SHARD_COUNT);

@@ -92,6 +92,7 @@ import org.offpay.ledger.api.query.ReadExpiry;
 import org.offpay.ledger.api.query.ReadFeed;
 import org.offpay.ledger.api.query.ReadFeedExtent;
 import org.offpay.ledger.api.query.ReadFormerKey;
+import org.offpay.ledger.api.query.ReadLegacySyncState;
 import org.offpay.ledger.api.query.ReadNames;
 import org.offpay.ledger.api.query.ReadNoEarlyWritesMark;
 import org.offpay.ledger.api.query.ReadPaymentCounts;
@@ -193,7 +194,7 @@ public final class ShardCodec {
           ListClaims.class,
           ListOpenWrites.class,
           RecordRefusal.OfRepeatedRefund.class,
-          ReadSyncState.class,
+          ReadLegacySyncState.class,
           ReadFeedExtent.class,
           SetOrderedStatus.class,
           HoldRefund.class,
@@ -239,7 +240,8 @@ public final class ShardCodec {
           EraseWallet.class,
           EraseRegistration.class,
           ReadWalletSettings.class,
-          ReadStatementSources.class);
+          ReadStatementSources.class,
+          ReadSyncState.class);
 
   private static final ClassValue<Class<?>> RESULT_TYPES =
       new ClassValue<>() {

@@ -49,6 +49,7 @@ import org.offpay.ledger.api.query.Query;
 import org.offpay.ledger.api.query.ReadConfirmedTime;
 import org.offpay.ledger.api.query.ReadEntryFormat;
 import org.offpay.ledger.api.query.ReadExpiry;
+import org.offpay.ledger.api.query.ReadLegacySyncState;
 import org.offpay.ledger.api.query.ReadNames;
 import org.offpay.ledger.api.query.ReadPendingCredits;
 import org.offpay.ledger.api.query.ReadShard;
@@ -100,6 +101,7 @@ final class RequestPermissions {
           ReadShard.class,
           ReadStatementSources.class,
           ReadSyncState.class,
+          ReadLegacySyncState.class,
           ReadWallet.class,
           ScanStatement.class);
 

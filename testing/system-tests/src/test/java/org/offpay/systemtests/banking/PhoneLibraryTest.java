@@ -26,9 +26,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.offpay.admin.provision.ClusterProvisioner;
 import org.offpay.api.ErrorCode;
 import org.offpay.api.bank.AccountStatus;
+import org.offpay.api.bank.AmendmentRequest;
 import org.offpay.api.bank.ChargebackRequest;
 import org.offpay.api.bank.DeviceRegistration;
 import org.offpay.api.bank.Registration;
+import org.offpay.api.bank.SalesBlockChange;
 import org.offpay.api.bank.StatusChange;
 import org.offpay.api.bank.TransactionRequest;
 import org.offpay.api.bank.TransferRequest;
@@ -49,6 +51,7 @@ import org.offpay.protocol.crypto.PortableCryptoProvider;
 import org.offpay.protocol.crypto.SecretBytes;
 import org.offpay.protocol.crypto.SigningKey;
 import org.offpay.radio.PurchaseListener;
+import org.offpay.radio.PurchaseListener.Offer;
 import org.offpay.radio.PurchaseResult;
 import org.offpay.radio.Radio;
 import org.offpay.radio.RadioThread;
@@ -377,6 +380,32 @@ class PhoneLibraryTest {
             assertThat(phone.hasUndecidedPackets()).isFalse();
           });
     }
+  }
+
+  @Test
+  void requestPayment_salesBlocked_isRefusedFromTheNextSynchronizationUntilAllowed()
+      throws IOException {
+    OffpayPhone shop = createSeller();
+    OffpayPhone buyer = createBuyer(5_000);
+    WalletId wallet = shop.getWallet().getId();
+    cluster.callBank(BankCalls.changeSalesBlock(wallet, new SalesBlockChange(true, "block", null)));
+    sellFor(shop, buyer, 700);
+
+    synchronizeInOrder(shop, shop);
+    assertThatThrownBy(() -> shop.getWallet().requestPayment(1))
+        .hasMessageContaining("stopped this wallet's sales");
+    assertThat(readBalance(shop)).isEqualTo(700);
+    cluster.callBank(
+        BankCalls.changeSalesBlock(wallet, new SalesBlockChange(false, "allow", null)));
+    shop.synchronize();
+    assertThat(shop.getWallet().requestPayment(1).terms().amount()).isOne();
+    cluster.callBank(
+        BankCalls.amendWallet(
+            new AmendmentRequest(wallet, null, "rename", "New name", null, null)));
+    shop.synchronize();
+
+    assertThat(shop.getWallet().requestPayment(1).terms().payee().displayName())
+        .isEqualTo("New name");
   }
 
   private static long parseAmount(OffpayPhone phone, String text) {

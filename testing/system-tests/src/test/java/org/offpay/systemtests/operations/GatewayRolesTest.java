@@ -47,6 +47,7 @@ class GatewayRolesTest {
       ListAllowances ListDeniedAllowances ListPayments ListRestoreClaims ReadEntryFormat ReadNames
       ListPendingCredits ReadStatementSources
       ReadPendingCredits ReadShard ReadWallet ScanStatement FileClaim OfRepeatedRefund
+      ReadLegacySyncState
       ReadSyncState HoldClaim HoldRefund CheckRevokedKey RecordDecline ListDeclines
       """;
 

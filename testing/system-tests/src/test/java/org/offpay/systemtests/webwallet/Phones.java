@@ -6,10 +6,12 @@ import java.io.IOException;
 import java.net.URI;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.UUID;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.offpay.admin.GatewayClients;
 import org.offpay.api.bank.KeyReplacement;
+import org.offpay.api.bank.SalesBlockChange;
 import org.offpay.api.bank.WalletDetails;
 import org.offpay.api.wallet.Consistency;
 import org.offpay.api.wallet.WebWalletLinks;
@@ -118,5 +120,14 @@ final class Phones implements AfterEachCallback {
 
   private static int getPort(WalletTab tab) {
     return URI.create(tab.page().url()).getPort();
+  }
+
+  void changeSalesBlock(String name, boolean isBlocked) throws IOException {
+    test.getBank()
+        .getBankApi()
+        .execute(
+            BankCalls.changeSalesBlock(
+                findWallet(name).wallet(),
+                new SalesBlockChange(isBlocked, UUID.randomUUID().toString(), null)));
   }
 }

@@ -235,4 +235,23 @@ class WebWalletMerchantTest {
     Download download = tab.page().waitForDownload(() -> tab.tapButtons("Export as CSV"));
     return Files.readString(download.path());
   }
+
+  @Test
+  void sell_salesBlocked_isRefusedUntilTheBankAllowsThem() throws IOException {
+    WalletTab seller = phones.enrolWallet("Blocked seller", 0);
+    phones.changeSalesBlock("Blocked seller", true);
+    phones.disconnectAndReload(seller);
+    phones.reconnectPhone(seller);
+    seller.assertShows("Online");
+
+    seller.requestPayment("3");
+    seller.assertShows("The bank has stopped this wallet's sales");
+    seller.tapButtons("Back");
+    phones.changeSalesBlock("Blocked seller", false);
+    phones.disconnectAndReload(seller);
+    phones.reconnectPhone(seller);
+    seller.assertShows("Online");
+
+    assertThat(seller.createRequest("3")).isNotEmpty();
+  }
 }

@@ -15,6 +15,7 @@ public sealed interface Query<R> extends ShardRequest<R>
         CheckAccountEvents,
         CheckHasDeposits,
         ReadSyncState,
+        ReadLegacySyncState,
         ReadStatementSources,
         FindDevice,
         ListDevices,

@@ -32,5 +32,6 @@ public record ReadSyncState(WalletId wallet, byte[] publicKey)
       List<Usage> allowances,
       long transferTotal,
       int shardCount,
-      long timeMillis) {}
+      long timeMillis,
+      boolean blocksSales) {}
 }
