@@ -17,6 +17,7 @@ import org.offpay.api.bank.Transaction;
 import org.offpay.api.bank.TransactionRequest;
 import org.offpay.api.bank.WalletClosure;
 import org.offpay.api.bank.WalletSettings;
+import org.offpay.api.policy.Guarantee;
 import org.offpay.ledger.api.Attribution;
 import org.offpay.ledger.api.Done;
 import org.offpay.ledger.api.RefusalCode;
@@ -41,7 +42,7 @@ import org.offpay.transport.Futures;
  * Amends, closes and erases wallets. A closure's sweep is an ordinary withdrawal, so it is
  * approved, audited and repeated after a restore like any other.
  */
-public record AccountService(LedgerClient ledger, Transactions transactions) {
+public record AccountService(LedgerClient ledger, Policies policies, Transactions transactions) {
   public CompletableFuture<Transaction> amendWallet(
       AmendmentRequest request, Attribution attribution) {
     return applyAmendment(
@@ -90,6 +91,12 @@ public record AccountService(LedgerClient ledger, Transactions transactions) {
 
   public CompletableFuture<WalletClosure> closeWallet(
       WalletId wallet, ClosureRequest request, Attribution attribution) {
+    Guarantee guarantee = policies.getCachedPolicy().guarantee();
+    if (guarantee != null && guarantee.wallet().equals(wallet)) {
+      throw new ApiException(
+          ErrorCode.POLICY_VIOLATION,
+          "wallet " + wallet + " is the guarantee wallet, which cannot be replaced");
+    }
     // The sweep has the request's own reference.
     String reference =
         "closure:"

@@ -35,7 +35,7 @@ public record BankOperations(
     Transactions transactions = new Transactions(context);
     PaymentRefunds refunds = new PaymentRefunds(context, payments, claims);
     TransferService transfers = new TransferService(context.ledger(), transactions, refunds);
-    AccountService accounts = new AccountService(context.ledger(), transactions);
+    AccountService accounts = new AccountService(context.ledger(), policies, transactions);
     Compensations compensations = new Compensations(context, policies, payments);
     return new BankOperations(
         new BatchPacer(

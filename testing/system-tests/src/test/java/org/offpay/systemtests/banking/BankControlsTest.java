@@ -11,6 +11,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.offpay.api.ErrorCode;
+import org.offpay.api.bank.ClosureRequest;
+import org.offpay.api.policy.Guarantee;
 import org.offpay.api.wallet.AllowanceRequest;
 import org.offpay.client.BankCalls;
 import org.offpay.cluster.tls.Role;
@@ -165,5 +167,19 @@ class BankControlsTest {
 
   private static String failOffpay(String command, Object... arguments) throws IOException {
     return cluster.runOffpay(command, arguments).requireFailure();
+  }
+
+  @Test
+  void close_guaranteeWallet_isRefused() throws IOException {
+    SampleWallet wallet = cluster.createFundedWallet(0, 5);
+    cluster.changePolicy(policy -> policy.withGuarantee(new Guarantee(wallet.id(), 1, 1)));
+
+    SharedCluster.assertRefused(
+        ErrorCode.POLICY_VIOLATION,
+        () ->
+            cluster.callBank(
+                BankCalls.closeWallet(wallet.id(), new ClosureRequest("final", null))));
+    assertThat(cluster.callBank(BankCalls.getWalletSettings(wallet.id())).closedAtMillis())
+        .isNull();
   }
 }
