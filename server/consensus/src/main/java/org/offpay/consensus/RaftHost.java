@@ -9,12 +9,14 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.offpay.cluster.tls.Identity;
 import org.offpay.consensus.format.Disk;
 import org.offpay.consensus.format.Members;
 import org.offpay.consensus.network.LinkNetwork;
 import org.offpay.consensus.network.MemberClocks;
+import org.offpay.consensus.network.MessageType;
 import org.offpay.consensus.network.RequestHeader;
 import org.offpay.consensus.recovery.RecoveryRecords;
 import org.offpay.consensus.replica.HostEnvironment;
@@ -148,6 +150,11 @@ public final class RaftHost implements AutoCloseable {
     this.readiness = readiness;
   }
 
+  /** Makes leadership follow the capacity that {@code loadSource} gives. It must not block. */
+  public void setLoadSource(Supplier<LeaderLoad> loadSource) {
+    environment.loadExchange().setLoadSource(loadSource);
+  }
+
   /** Closes every replica. */
   @Override
   public synchronized void close() {
@@ -163,6 +170,9 @@ public final class RaftHost implements AutoCloseable {
     if (!caller.equals(nodeIdentities.apply(header.senderId()))) {
       throw new RpcException(
           RpcException.Reason.FORBIDDEN, caller + " may not send as node " + header.senderId());
+    }
+    if (header.type() == MessageType.REPORT_LOAD) {
+      return CompletableFuture.completedFuture(environment.loadExchange().answerPoll());
     }
     Replica<?> replica = replicas.get(header.groupId());
     if (replica == null) {

@@ -61,6 +61,22 @@ class SlowMemberTest extends ClusterTestBase {
     cluster.waitUntilConverged();
   }
 
+  @Test
+  void leader_saturatedWithLittleCapacity_handsOverToTheMemberWithMost() {
+    node3.load = new LeaderLoad(5, 0, 0);
+    node2.load = new LeaderLoad(0.1, 0, 0);
+    int expectedPollCount = cluster.network.getRequestCount(MessageType.REPORT_LOAD) + 6;
+    cluster.waitUntil(
+        () -> cluster.network.getRequestCount(MessageType.REPORT_LOAD) >= expectedPollCount);
+    node1.load = new LeaderLoad(0.1, 1, 5_000);
+
+    commitValuesUntil(() -> node3.getGroup().isLeader());
+
+    node1.load = new LeaderLoad(5, 0, 0);
+    commitValuesUntil(() -> node1.getGroup().isLeader());
+    cluster.waitUntilConverged();
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {600, 1_000, 2_000})
   void group_allDisksSlow_keepsItsLeaderAndReplacesItAfterACrash(long syncDelayMillis) {

@@ -30,6 +30,7 @@ final class TestNode {
   volatile long syncDelayMillis;
   volatile double relayedGatewayShare;
   volatile long gatewayRoundTripMillis;
+  volatile LeaderLoad load = LeaderLoad.IDLE;
   volatile Duration clockOffset = Duration.ZERO;
   volatile NodeProcess process;
 
@@ -65,6 +66,7 @@ final class TestNode {
                 () -> recordDirectory,
                 () -> relayedGatewayShare,
                 () -> OptionalLong.of(gatewayRoundTripMillis)));
+    host.setLoadSource(() -> load);
     cluster.network.attachHost(id, host);
     ValueListStateMachine stateMachine = new ValueListStateMachine(latestEntryFormat);
     GroupOptions options =

@@ -15,7 +15,7 @@ import org.offpay.io.CriticalThreads;
 public final class CryptoWorkers implements Workers, AutoCloseable {
   private static final long BACKLOG_MICROS_PER_RUNNING_THREAD = 5_000;
 
-  private record Job(long estimatedMicros, Runnable work) {}
+  private record Job(long estimatedMicros, long queuedAtNanos, Runnable work) {}
 
   private final int threadCount;
 
@@ -26,6 +26,8 @@ public final class CryptoWorkers implements Workers, AutoCloseable {
   private final Deque<Semaphore> sleepingThreads = new ArrayDeque<>();
 
   private long backlogMicros;
+  private long busyNanos;
+  private long busyUpdateNanos = System.nanoTime();
   private volatile boolean isClosed;
 
   public CryptoWorkers(int threadCount) {
@@ -47,7 +49,7 @@ public final class CryptoWorkers implements Workers, AutoCloseable {
   public void queueWork(long estimatedMicros, Runnable work) {
     Semaphore wakeSignal;
     synchronized (this) {
-      jobs.add(new Job(estimatedMicros, work));
+      jobs.add(new Job(estimatedMicros, updateBusyTime(), work));
       backlogMicros += estimatedMicros;
       int runningCount = threadCount - sleepingThreads.size();
       wakeSignal =
@@ -58,6 +60,17 @@ public final class CryptoWorkers implements Workers, AutoCloseable {
     if (wakeSignal != null) {
       wakeSignal.release();
     }
+  }
+
+  /** Returns the sum of the threads' elapsed time from each wake-up signal to the next sleep. */
+  public synchronized long getBusyNanos() {
+    updateBusyTime();
+    return busyNanos;
+  }
+
+  /** Returns how long the oldest queued job has waited, or 0. */
+  public synchronized long getWaitNanos() {
+    return jobs.isEmpty() ? 0 : System.nanoTime() - jobs.element().queuedAtNanos();
   }
 
   @Override
@@ -78,10 +91,19 @@ public final class CryptoWorkers implements Workers, AutoCloseable {
     }
   }
 
+  /** Precedes each change of the number of sleeping threads. Returns the current time. */
+  private long updateBusyTime() {
+    long nowNanos = System.nanoTime();
+    busyNanos += (nowNanos - busyUpdateNanos) * (threadCount - sleepingThreads.size());
+    busyUpdateNanos = nowNanos;
+    return nowNanos;
+  }
+
   /** Returns the oldest job, or registers the calling thread as sleeping. */
   private synchronized @Nullable Job takeJob(Semaphore wakeSignal) {
     Job job = jobs.poll();
     if (job == null) {
+      updateBusyTime();
       sleepingThreads.push(wakeSignal);
     } else {
       backlogMicros -= job.estimatedMicros();

@@ -155,6 +155,8 @@ public final class NodeServer implements AutoCloseable {
             new RaftHost(new HostOptions(config.clusterId(), nodeId, clock), server, raftLinks));
 
     host.declineLeadershipUntil(warmUp.getCompletion());
+    CapacityMeter capacityMeter = startCapacityMeter(cryptoWorkers, verdictResources, resources, transport);
+    host.setLoadSource(capacityMeter::getLoad);
     PolicyMargin margin =
         new PolicyMargin(
             client.getDocuments().watchDocument(DocumentType.OPAQUE_POLICY, new byte[0])
@@ -225,6 +227,7 @@ public final class NodeServer implements AutoCloseable {
     SignatureMetrics.registerMeters(registry, "offpay.node", batchVerifier);
     verdictResources.registerMetrics(registry);
     keys.registerMetrics(registry);
+    capacityMeter.registerMetrics(registry);
     server.register(
         Service.NODE_LOAD,
         addComponent(new LoadMeter(nodeId, dataDirectory, replicas, budget.allowanceBytes()))
@@ -247,6 +250,33 @@ public final class NodeServer implements AutoCloseable {
                     ? findReadinessProblem(nodeId, topology, replicas)
                     : Optional.of("warming up")));
     LOGGER.info("Node {} listens on {}", nodeId, server.getAddress());
+  }
+
+  private CapacityMeter startCapacityMeter(
+      CryptoWorkers workers,
+      VerdictResources verdicts,
+      ReplicaResources resources,
+      Transport transport) {
+    CapacityMeter meter =
+        new CapacityMeter(
+            workers.getThreadCount(),
+            () ->
+                new CapacityMeter.Usage(
+                    workers.getBusyNanos(), verdicts.getNominalNanos(), verdicts.getEfficiency()),
+            List.of(
+                verdicts::getWaitNanos,
+                CapacityMeter.createProbe(resources.getScanExecutor()),
+                CapacityMeter.createProbe(task -> transport.selectServerEventLoop().execute(task))),
+            System.nanoTime());
+    ScheduledExecutorService thread = CriticalThreads.createScheduler("capacity-meter");
+    components.push(thread::shutdown);
+    long intervalMillis = CapacityMeter.SAMPLE_INTERVAL_MILLIS;
+    thread.scheduleWithFixedDelay(
+        () -> meter.takeSample(System.nanoTime()),
+        intervalMillis,
+        intervalMillis,
+        TimeUnit.MILLISECONDS);
+    return meter;
   }
 
   private static StoreLimits selectStoreLimits(int shard, List<Topology.Shard> hostedShards) {

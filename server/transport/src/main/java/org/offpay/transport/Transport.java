@@ -142,6 +142,11 @@ public final class Transport implements AutoCloseable {
     return eventLoops.next();
   }
 
+  /** Returns the next of the threads that serve gateways and tools, in round-robin order. */
+  public EventLoop selectServerEventLoop() {
+    return serverEventLoops.next();
+  }
+
   ChannelFuture bind(Address address, Supplier<Connection> connectionFactory) {
     return new ServerBootstrap()
         .group(serverEventLoops)

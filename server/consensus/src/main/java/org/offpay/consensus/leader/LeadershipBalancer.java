@@ -2,6 +2,7 @@ package org.offpay.consensus.leader;
 
 import com.alipay.sofa.jraft.core.State;
 import java.util.Comparator;
+import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -17,8 +18,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Moves leadership away from a slow leader and back to the preferred one. Confined to the control
- * thread.
+ * Moves leadership away from a slow leader, and as {@link LeaderAllocator} decides. Confined to the
+ * control thread.
  */
 public final class LeadershipBalancer {
   private static final Logger logger = LoggerFactory.getLogger(LeadershipBalancer.class);
@@ -29,8 +30,11 @@ public final class LeadershipBalancer {
   /** A transfer that times out suspends proposals for an election timeout. */
   private static final long HANDOVER_RETRY_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  /** A return to the preferred leader is not worth a longer interruption. */
+  /** A better balance is not worth a longer interruption. */
   private static final long MAX_REBALANCE_ELECTION_MILLIS = 500;
+
+  private static final long REBALANCE_RETRY_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(LeaderAllocator.SETTLING_MILLIS);
 
   private static final long SUCCESSOR_HINT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -40,6 +44,7 @@ public final class LeadershipBalancer {
   private final JraftNode node;
   private final Followers followers;
   private final ReplicaHealth health;
+  private final LoadExchange loadExchange;
   private final LeadershipPolicy policy = new LeadershipPolicy();
   private volatile long declineUntilNanos = System.nanoTime();
   private volatile @Nullable Transfer latestTransfer;
@@ -47,7 +52,12 @@ public final class LeadershipBalancer {
   private long nextRebalanceNanos = System.nanoTime();
 
   public LeadershipBalancer(
-      int groupId, JraftNode node, Followers followers, ReplicaHealth health) {
+      int groupId,
+      JraftNode node,
+      Followers followers,
+      ReplicaHealth health,
+      LoadExchange loadExchange) {
+    this.loadExchange = loadExchange;
     this.health = health;
     this.groupId = groupId;
     this.node = node;
@@ -70,7 +80,9 @@ public final class LeadershipBalancer {
   /** Called once per heartbeat interval, whatever the replica's role. */
   public void checkLeadership(
       long appliedIndex, Set<Integer> fasterMemberIds, int preferredLeaderId) {
-    if (!node.isLeader(false)) {
+    boolean isLeader = node.isLeader(false);
+    loadExchange.recordRole(groupId, isLeader);
+    if (!isLeader) {
       policy.reset();
       if (node.getNodeState() != State.STATE_TRANSFERRING) {
         nextHandoverNanos = System.nanoTime();
@@ -78,19 +90,36 @@ public final class LeadershipBalancer {
       }
       return;
     }
-    policy.addSample(
-        new LeadershipPolicy.Sample(appliedIndex, followers.listResponsive()), preferredLeaderId);
+    loadExchange.pollIfDue(listRecentFollowers());
+    policy.addSample(new LeadershipPolicy.Sample(appliedIndex, followers.listResponsive()));
     if (policy.isStateMachineStalled()) {
       health.recordSlowness(Slowness.STATE_MACHINE);
       handOver(nodeId -> true);
     } else if (!fasterMemberIds.isEmpty()) {
       handOver(fasterMemberIds::contains);
-    } else if (policy.isPreferredLeaderReady()
-        && System.nanoTime() - nextRebalanceNanos >= 0
-        && health.getElectionMillis() <= MAX_REBALANCE_ELECTION_MILLIS
-        && transferTo(preferredLeaderId, "it is the preferred leader")) {
-      nextRebalanceNanos = System.nanoTime() + BACKOFF_NANOS;
+    } else if (System.nanoTime() - nextRebalanceNanos >= 0) {
+      rebalanceLeadership(preferredLeaderId);
     }
+  }
+
+  private void rebalanceLeadership(int preferredLeaderId) {
+    LeaderAllocator.Group group =
+        new LeaderAllocator.Group(
+            groupId,
+            preferredLeaderId,
+            policy.listKeepingUp(listRecentFollowers()),
+            health.getElectionMillis() <= MAX_REBALANCE_ELECTION_MILLIS
+                ? policy.listStableIds()
+                : Set.of());
+    loadExchange
+        .selectMove(group)
+        .ifPresent(
+            move -> {
+              // A transfer cannot start during a change of membership.
+              boolean isStarted = transferTo(move.successorId(), move.cause());
+              nextRebalanceNanos =
+                  System.nanoTime() + (isStarted ? BACKOFF_NANOS : REBALANCE_RETRY_NANOS);
+            });
   }
 
   /** Starts a transfer to the most up-to-date follower, and returns whether there was one. */
@@ -100,10 +129,13 @@ public final class LeadershipBalancer {
   }
 
   /** The responses that a slow leader has seen are older than those of a healthy one. */
+  private List<FollowerProgress> listRecentFollowers() {
+    return followers.listResponsive(JraftOptions.ELECTION_TIMEOUT_MILLIS);
+  }
+
   private void handOver(IntPredicate isEligible) {
     Stream<FollowerProgress> candidates =
-        followers.listResponsive(JraftOptions.ELECTION_TIMEOUT_MILLIS).stream()
-            .filter(follower -> isEligible.test(follower.nodeId()));
+        listRecentFollowers().stream().filter(follower -> isEligible.test(follower.nodeId()));
     String cause = health.findSlowness().map(Slowness::getDescription).orElse("");
     if (System.nanoTime() - nextHandoverNanos >= 0 && transferToBest(candidates, cause)) {
       nextHandoverNanos = System.nanoTime() + HANDOVER_RETRY_NANOS;

@@ -36,8 +36,8 @@ public final class GroupChannel {
       int peerId, MessageType type, Encoding.Encoder body, long timeoutMillis) {
     byte[] bytes = Encoding.encode(body);
     ByteBuf request = startRequest(type, bytes.length).writeBytes(bytes);
-    return sendFrame(
-        peerId, type, request, timeoutMillis, /* mayOvertake= */ type == MessageType.REPORT_DELAYS);
+    boolean mayOvertake = type == MessageType.REPORT_DELAYS || type == MessageType.REPORT_LOAD;
+    return sendFrame(peerId, type, request, timeoutMillis, mayOvertake);
   }
 
   /** Copies {@code body} before it returns, because the library reuses the buffer behind it. */

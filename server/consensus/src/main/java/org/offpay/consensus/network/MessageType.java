@@ -13,7 +13,9 @@ public enum MessageType {
   VERIFY_FILE(7),
   REPORT_STATE(8),
   FIND_SNAPSHOT(9),
-  REPORT_DELAYS(10);
+  REPORT_DELAYS(10),
+  /** Concerns the node, not one group. */
+  REPORT_LOAD(11);
 
   private static final MessageType[] TYPES = values();
 

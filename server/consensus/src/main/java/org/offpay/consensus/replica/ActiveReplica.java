@@ -89,7 +89,8 @@ final class ActiveReplica<P extends Proposal> {
     crashDetector = new LeaderCrashDetector(context, node, this::getMembers);
 
     inbound = new InboundMessages(context, node, storage, electionFilter, catchUp);
-    balancer = new LeadershipBalancer(groupId, node, followers, health);
+    balancer =
+        new LeadershipBalancer(groupId, node, followers, health, context.host().loadExchange());
     reconciler = new MembershipReconciler(groupId, node, followers, balancer);
     snapshots = new SnapshotScheduler(context, node, stateMachine);
   }
@@ -111,6 +112,7 @@ final class ActiveReplica<P extends Proposal> {
   }
 
   void stop() throws InterruptedException {
+    context.host().loadExchange().recordRole(context.options().groupId(), false);
     node.stop();
     ReplicaUnavailableException error =
         PendingProposals.createNotLeaderError("the replica has stopped");

@@ -6,6 +6,7 @@ import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.offpay.consensus.format.Disk;
+import org.offpay.consensus.leader.LoadExchange;
 import org.offpay.consensus.network.MemberClocks;
 import org.offpay.consensus.network.PeerNetwork;
 import org.offpay.consensus.recovery.RecoveryRecords;
@@ -25,7 +26,27 @@ public record HostEnvironment(
     Disk disk,
     Supplier<@Nullable Path> recordDirectory,
     DoubleSupplier relayedGatewayShare,
-    Supplier<OptionalLong> gatewayRoundTripMillis) {
+    Supplier<OptionalLong> gatewayRoundTripMillis,
+    LoadExchange loadExchange) {
+  public HostEnvironment(
+      int nodeId,
+      PeerNetwork network,
+      MemberClocks clocks,
+      Disk disk,
+      Supplier<@Nullable Path> recordDirectory,
+      DoubleSupplier relayedGatewayShare,
+      Supplier<OptionalLong> gatewayRoundTripMillis) {
+    this(
+        nodeId,
+        network,
+        clocks,
+        disk,
+        recordDirectory,
+        relayedGatewayShare,
+        gatewayRoundTripMillis,
+        new LoadExchange(nodeId, network, clocks));
+  }
+
   @Nullable Path getRecordFile(int groupId) {
     Path directory = recordDirectory.get();
     return directory == null ? null : RecoveryRecords.getRecordFile(directory, nodeId, groupId);

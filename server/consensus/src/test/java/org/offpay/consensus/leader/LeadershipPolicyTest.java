@@ -32,11 +32,12 @@ class LeadershipPolicyTest {
       FollowerProgress follower =
           new FollowerProgress(
               FOLLOWER_ID, 1, i * followerMatchRate, i * followerApplyRate, true, 1, 0);
-      policy.addSample(
-          new LeadershipPolicy.Sample(i * leaderApplyRate, List.of(follower)), FOLLOWER_ID);
+      policy.addSample(new LeadershipPolicy.Sample(i * leaderApplyRate, List.of(follower)));
     }
 
     assertThat(policy.isStateMachineStalled()).as(situation).isEqualTo(isSlow);
-    assertThat(policy.isPreferredLeaderReady()).as(situation).isEqualTo(isPreferredReady);
+    assertThat(policy.listStableIds().contains(FOLLOWER_ID))
+        .as(situation)
+        .isEqualTo(isPreferredReady);
   }
 }

@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.offpay.ledger.LedgerMemory;
@@ -49,6 +50,10 @@ public final class ReplicaResources implements AutoCloseable {
    */
   public ReplicaResources withSeparateTables() {
     return new ReplicaResources(this, new LedgerMemory(Long.MAX_VALUE, Long.MAX_VALUE));
+  }
+
+  public Executor getScanExecutor() {
+    return scanExecutor;
   }
 
   public AllowanceLimit getAllowanceLimit() {

@@ -151,6 +151,7 @@ public final class ShardReplica implements AutoCloseable {
             verdictResources,
             stateMachine::getLedger,
             payments -> screenAndDecide(payments, LOOKUP_TIMEOUT_NANOS),
+            this::requireLeader,
             shardClient.getStageTimers());
     stateMachine.setLeadershipCondition(verdicts::isTableCurrent);
     try {

@@ -23,11 +23,14 @@ final class SignatureQueue {
   /** The estimated work of a full batch. */
   static final int BATCH_MICROS = 6_000;
 
-  private static final int BATCHED_MICROS = 13;
-  private static final int LIBRARY_MICROS = 70;
+  static final int BATCHED_MICROS = 13;
+  static final int LIBRARY_MICROS = 70;
 
   /** Takes the results of a batch, on the thread that has verified it. */
   interface Listener {
+    /** Throws if nobody needs the queued payments verified any more. They all fail then. */
+    void requireDemand();
+
     void handleVerified(List<PendingVerdict> valid, List<PendingVerdict> invalid);
 
     void handleFailure(List<PendingVerdict> payments, Throwable error);
@@ -66,10 +69,16 @@ final class SignatureQueue {
   /** Returns the estimated work of the payments that wait for a thread. */
   synchronized long getQueuedMicros() {
     return (long) unhintedCount * LIBRARY_MICROS
-        + (long) (payments.size() - unhintedCount) * getHintedMicros();
+        + (long) (payments.size() - unhintedCount) * getHintedMicros(verifier);
   }
 
-  private int getHintedMicros() {
+  /** Returns how long the oldest payment has waited for a thread, or 0. */
+  synchronized long getWaitNanos() {
+    return payments.isEmpty() ? 0 : System.nanoTime() - payments.element().call.startNanos();
+  }
+
+  /** Returns the estimated work of verifying a payment that has a hint. */
+  static int getHintedMicros(BatchVerifier verifier) {
     return verifier.getState() == BatchVerifier.State.ACTIVE ? BATCHED_MICROS : LIBRARY_MICROS;
   }
 
@@ -83,6 +92,12 @@ final class SignatureQueue {
   }
 
   private void runJob() {
+    try {
+      listener.requireDemand();
+    } catch (RuntimeException e) {
+      listener.handleFailure(cancelJob(), e);
+      return;
+    }
     List<PendingVerdict> taken;
     SignatureBatch batch;
     synchronized (this) {
@@ -104,9 +119,18 @@ final class SignatureQueue {
     }
   }
 
+  /** Ends a waiting job, and returns all queued payments. */
+  private synchronized List<PendingVerdict> cancelJob() {
+    List<PendingVerdict> taken = new ArrayList<>(payments);
+    payments.clear();
+    unhintedCount = 0;
+    waitingJobCount--;
+    return taken;
+  }
+
   private List<PendingVerdict> takePayments() {
     List<PendingVerdict> taken = new ArrayList<>();
-    int hintedMicros = getHintedMicros();
+    int hintedMicros = getHintedMicros(verifier);
     for (int micros = 0; micros < BATCH_MICROS && !payments.isEmpty(); ) {
       PendingVerdict payment = payments.remove();
       boolean hasHint = hasHint(payment);

@@ -10,9 +10,12 @@ import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
@@ -43,6 +46,7 @@ public final class VerdictResources implements AutoCloseable {
   final BatchVerifier batchVerifier;
   final CryptoWorkers workers;
   final DecisionTable table;
+  final Set<SignatureQueue> newPaymentQueues = ConcurrentHashMap.newKeySet();
 
   /** For the calls that would have to wait for the ledger's lock on a network thread. */
   final ExecutorService screeningExecutor =
@@ -82,6 +86,27 @@ public final class VerdictResources implements AutoCloseable {
     Gauge.builder("offpay.node.decision.table.size", table::getSizeBytes)
         .baseUnit("bytes")
         .register(registry);
+  }
+
+  /** Returns how long the oldest work for a likely valid payment has waited for a thread. */
+  public long getWaitNanos() {
+    return Math.max(
+        workers.getWaitNanos(),
+        newPaymentQueues.stream().mapToLong(SignatureQueue::getWaitNanos).max().orElse(0));
+  }
+
+  /** Returns the time that the cryptography so far takes on one thread of the nominal speed. */
+  public long getNominalNanos() {
+    return TimeUnit.MICROSECONDS.toNanos(
+        batchVerifier.getBatchedCount() * SignatureQueue.BATCHED_MICROS
+            + batchVerifier.getLibraryCount() * SignatureQueue.LIBRARY_MICROS
+            + signatureCount.sum() * VerdictService.SIGNATURE_MICROS);
+  }
+
+  /** Returns the share of its full rate that a thread reaches with the verifier's current state. */
+  public double getEfficiency() {
+    return (double) (SignatureQueue.BATCHED_MICROS + VerdictService.SIGNATURE_MICROS)
+        / (SignatureQueue.getHintedMicros(batchVerifier) + VerdictService.SIGNATURE_MICROS);
   }
 
   @Nullable OnlineKeys findKeys() {

@@ -35,11 +35,12 @@ public final class VerdictService implements AutoCloseable {
   private static final int MAX_VERIFYING_THREAD_COUNT = 8;
 
   private static final int SIGNING_JOB_PAYMENT_COUNT = 256;
-  private static final int SIGNATURE_MICROS = 10;
+  static final int SIGNATURE_MICROS = 10;
 
   private final VerdictResources resources;
   private final Supplier<Ledger> ledgerSource;
   private final Function<byte[], CompletableFuture<long[]>> decider;
+  private final Runnable leadershipCheck;
   private final StageTimers stageTimers;
   private final DecisionLoader loader;
 
@@ -52,12 +53,19 @@ public final class VerdictService implements AutoCloseable {
   /** Guarded by itself. */
   private final Map<PaymentKey, PendingVerdict> pendingByKey = new HashMap<>();
 
-  /** {@code decider} has the ledger decide verified payments, and returns packed decisions. */
+  /**
+   * Starts to fill the table.
+   *
+   * @param decider has the ledger decide verified payments, and returns packed decisions
+   * @param leadershipCheck throws unless this replica leads
+   */
   public VerdictService(
       VerdictResources resources,
       Supplier<Ledger> ledgerSource,
       Function<byte[], CompletableFuture<long[]>> decider,
+      Runnable leadershipCheck,
       StageTimers stageTimers) {
+    this.leadershipCheck = leadershipCheck;
     this.resources = resources;
     this.ledgerSource = ledgerSource;
     this.decider = decider;
@@ -66,6 +74,7 @@ public final class VerdictService implements AutoCloseable {
     newPayments = createQueue(threadCount);
     doubtfulPayments = createQueue(Math.max(1, threadCount / 4));
     loader = resources.startLoader(ledgerSource);
+    resources.newPaymentQueues.add(newPayments);
   }
 
   /** Returns one answer for each payment, or fails as the decider has. */
@@ -98,6 +107,7 @@ public final class VerdictService implements AutoCloseable {
 
   @Override
   public void close() {
+    resources.newPaymentQueues.remove(newPayments);
     resources.stopLoader(loader);
   }
 
@@ -178,6 +188,11 @@ public final class VerdictService implements AutoCloseable {
         resources.batchVerifier,
         maxJobCount,
         new SignatureQueue.Listener() {
+          @Override
+          public void requireDemand() {
+            leadershipCheck.run();
+          }
+
           @Override
           public void handleVerified(List<PendingVerdict> valid, List<PendingVerdict> invalid) {
             if (!valid.isEmpty()) {

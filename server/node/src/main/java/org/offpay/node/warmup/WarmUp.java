@@ -77,7 +77,7 @@ public final class WarmUp implements AutoCloseable {
     return warmUp;
   }
 
-  /** Ends the warm-up early if the node's real replicas settle many payments. */
+  /** Ends the warm-up early if the node's real leaders settle many payments. */
   public void stopUnderLoad(Supplier<List<ReplicaStatus>> statusSource) {
     this.statusSource = statusSource;
   }

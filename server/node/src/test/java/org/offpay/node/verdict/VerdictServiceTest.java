@@ -147,6 +147,25 @@ class VerdictServiceTest {
     }
   }
 
+  @Test
+  void answerPayments_leaderStopsWithABacklog_failsItWithoutVerifying() {
+    List<HintedPayment> payments = signPayments(0, SERIAL_COUNT);
+    workers.execute(gate::join);
+    CompletableFuture<SignedDecisions> call = requestVerdicts(payments);
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> resources.getUploadCount(VerdictResources.Handling.PROCESSED) == SERIAL_COUNT);
+
+    leader.getGroup().close();
+    gate.complete(null);
+
+    assertThat(call)
+        .failsWithin(TIMEOUT)
+        .withThrowableThat()
+        .withCauseInstanceOf(NotLeaderException.class);
+    assertThat(verifier.getLibraryCount() + verifier.getBatchedCount()).isZero();
+  }
+
   private List<HintedPayment> signPayments(long firstSerial, int count) {
     return LongStream.range(firstSerial, firstSerial + count)
         .mapToObj(serial -> payer.signPayment(serial, 1, false))

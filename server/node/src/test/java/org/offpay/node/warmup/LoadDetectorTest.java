@@ -20,17 +20,25 @@ class LoadDetectorTest {
     assertThat(detector.checkIsLoaded(createStatuses(true, loadedCount))).isTrue();
   }
 
-  private static List<ReplicaStatus> createStatuses(boolean caughtUp, long paymentCount) {
+  @Test
+  void checkIsLoaded_followerInAStorm_letsTheWarmUpFinish() {
+    LoadDetector detector = new LoadDetector();
+
+    assertThat(detector.checkIsLoaded(createStatuses(false, 0))).isFalse();
+    assertThat(detector.checkIsLoaded(createStatuses(false, 1_000_000))).isFalse();
+  }
+
+  private static List<ReplicaStatus> createStatuses(boolean isLeader, long paymentCount) {
     return List.of(
         new ReplicaStatus(
             0,
-            ReplicaRole.FOLLOWER,
+            isLeader ? ReplicaRole.LEADER : ReplicaRole.FOLLOWER,
             1,
             1,
             List.of(),
             0,
             0,
-            caughtUp,
+            /* caughtUp= */ true,
             List.of(),
             "",
             paymentCount,
