@@ -155,7 +155,8 @@ public final class NodeServer implements AutoCloseable {
             new RaftHost(new HostOptions(config.clusterId(), nodeId, clock), server, raftLinks));
 
     host.declineLeadershipUntil(warmUp.getCompletion());
-    CapacityMeter capacityMeter = startCapacityMeter(cryptoWorkers, verdictResources, resources, transport);
+    CapacityMeter capacityMeter =
+        startCapacityMeter(cryptoWorkers, verdictResources, resources, transport);
     host.setLoadSource(capacityMeter::getLoad);
     PolicyMargin margin =
         new PolicyMargin(

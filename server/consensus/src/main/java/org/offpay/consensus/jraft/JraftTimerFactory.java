@@ -75,8 +75,7 @@ public final class JraftTimerFactory extends DefaultRaftTimerFactory {
             };
         return unit.toMillis(delay) > intervalMillis
             ? super.schedule(retryingTask, delay, unit)
-            : super.schedule(
-                retryingTask, JraftThreads.getTickDelayNanos(intervalMillis), TimeUnit.NANOSECONDS);
+            : TickExecutor.PROCESS.scheduleTask(retryingTask);
       }
     };
   }

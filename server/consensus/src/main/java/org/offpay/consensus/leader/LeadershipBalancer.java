@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Moves leadership away from a slow leader, and as {@link LeaderAllocator} decides. Confined to the
- * control thread.
+ * periodic checks.
  */
 public final class LeadershipBalancer {
   private static final Logger logger = LoggerFactory.getLogger(LeadershipBalancer.class);

@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Converges the configuration to the desired membership, one member at a time. A new member catches
  * up before it counts, and replaces a leaving one in one joint configuration. With both as voters,
- * the loss of their common zone would leave no majority. Confined to the control thread.
+ * the loss of their common zone would leave no majority. Confined to the periodic checks.
  */
 public final class MembershipReconciler {
   private static final Logger logger = LoggerFactory.getLogger(MembershipReconciler.class);

@@ -120,7 +120,7 @@ final class ActiveReplica<P extends Proposal> {
     snapshots.failAll(error);
   }
 
-  /** Called on the control thread once per heartbeat interval. It does no disk access. */
+  /** Called once per heartbeat interval. It does no disk access. */
   void runPeriodicChecks(Membership desired) {
     members = Members.from(node.getLatestConfiguration());
     isPreferredLeader = desired.getPreferredLeaderId() == context.host().nodeId();

@@ -8,7 +8,7 @@ import org.offpay.consensus.recovery.StateQuery;
 
 /**
  * Finds out that a replica outside the desired membership has left the group. Its own log cannot
- * tell, because the leader stops replicating to it. Confined to the control thread.
+ * tell, because the leader stops replicating to it. Confined to the periodic checks.
  */
 final class RemovalDetector {
   private final GroupChannel channel;

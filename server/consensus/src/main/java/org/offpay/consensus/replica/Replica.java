@@ -27,7 +27,7 @@ import org.offpay.consensus.ReplicaUnavailableException;
 import org.offpay.consensus.ReplicatedStateMachine;
 import org.offpay.consensus.format.Members;
 import org.offpay.consensus.jraft.JraftOptions;
-import org.offpay.consensus.jraft.JraftThreads;
+import org.offpay.consensus.jraft.TickExecutor;
 import org.offpay.consensus.log.CommittedEntries;
 import org.offpay.consensus.network.RequestHeader;
 import org.offpay.consensus.recovery.IncarnationStore;
@@ -41,7 +41,7 @@ import org.offpay.transport.RpcException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The life cycle of a replica. Its control thread starts, checks and stops everything else. */
+/** The life cycle of a replica. Its control thread starts and stops everything else. */
 public final class Replica<P extends Proposal> implements RaftGroup<P> {
   private static final Logger logger = LoggerFactory.getLogger(Replica.class);
   private static final long TRANSFER_TIMEOUT_MILLIS = 3L * JraftOptions.ELECTION_TIMEOUT_MILLIS;
@@ -57,6 +57,10 @@ public final class Replica<P extends Proposal> implements RaftGroup<P> {
   private final RemovalDetector removalDetector;
   private final CompletableFuture<Stop> stopRequest = new CompletableFuture<>();
   private final CompletableFuture<Stop> termination = new CompletableFuture<>();
+
+  /** Orders the periodic checks, which run on shared threads, with each other and with the stop. */
+  private final Object checkLock = new Object();
+
   private volatile Membership desiredMembership;
   private volatile CompletableFuture<Void> transfer = CompletableFuture.completedFuture(null);
 
@@ -66,7 +70,6 @@ public final class Replica<P extends Proposal> implements RaftGroup<P> {
   private volatile boolean isStarted;
   private volatile boolean isShutdownPlanned;
 
-  /** Confined to the control thread. */
   public Replica(
       HostEnvironment host,
       GroupOptions options,
@@ -93,9 +96,18 @@ public final class Replica<P extends Proposal> implements RaftGroup<P> {
   }
 
   public void start() {
-    controlThread.execute(() -> context.failureHandler().runOrFail(this::startRaft));
-    schedulePeriodicChecks();
-    stopRequest.thenAcceptAsync(this::stopReplica, controlThread);
+    controlThread.execute(
+        () -> {
+          context.failureHandler().runOrFail(this::startRaft);
+          schedulePeriodicChecks();
+        });
+    stopRequest.thenAcceptAsync(
+        stop -> {
+          synchronized (checkLock) {
+            stopReplica(stop);
+          }
+        },
+        controlThread);
   }
 
   /** Handles a request of another node on a network thread. */
@@ -267,15 +279,15 @@ public final class Replica<P extends Proposal> implements RaftGroup<P> {
   }
 
   private void schedulePeriodicChecks() {
-    controlThread.schedule(
+    TickExecutor.PROCESS.execute(
         () -> {
-          if (!stopRequest.isDone()) {
-            context.failureHandler().runOrFail(this::runPeriodicChecks);
-            schedulePeriodicChecks();
+          synchronized (checkLock) {
+            if (!stopRequest.isDone()) {
+              context.failureHandler().runOrFail(this::runPeriodicChecks);
+              schedulePeriodicChecks();
+            }
           }
-        },
-        JraftThreads.getTickDelayNanos(JraftOptions.HEARTBEAT_INTERVAL_MILLIS),
-        TimeUnit.NANOSECONDS);
+        });
   }
 
   private void runPeriodicChecks() throws IOException {

@@ -45,7 +45,7 @@ final class SnapshotScheduler {
   }
 
   /**
-   * Called periodically on the control thread.
+   * Called by the periodic checks.
    *
    * @param isLogNeeded whether a snapshot would discard entries that a responsive follower lacks,
    *     which would then need one snapshot after another

@@ -3,7 +3,9 @@ package org.offpay.ledgerclient.shard;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +25,8 @@ final class Dispatcher {
   private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long HOLD_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
+  private record StatusRead(long startNanos, CompletableFuture<NodeStatus> status) {}
+
   private final Scheduler scheduler;
   private final Collection<ShardRoute> routes;
   private final IntFunction<CompletableFuture<NodeStatus>> statusReader;
@@ -33,6 +37,7 @@ final class Dispatcher {
   private final AtomicInteger holdCount = new AtomicInteger();
   private final AtomicInteger copyCount = new AtomicInteger();
   private final Queue<Runnable> preparations = new ConcurrentLinkedQueue<>();
+  private final Map<Integer, StatusRead> statusReadsByNodeId = new HashMap<>();
   private boolean isCheckScheduled;
   private boolean isRetryScheduled;
 
@@ -160,12 +165,22 @@ final class Dispatcher {
     }
   }
 
+  /** A status covers all shards of a node, and many of them stall together. */
+  private CompletableFuture<NodeStatus> readSharedStatus(int nodeId) {
+    StatusRead latest = statusReadsByNodeId.get(nodeId);
+    if (latest == null || getNowNanos() - latest.startNanos() >= CHECK_INTERVAL_NANOS) {
+      latest = new StatusRead(getNowNanos(), statusReader.apply(nodeId));
+      statusReadsByNodeId.put(nodeId, latest);
+    }
+    return latest.status();
+  }
+
   private void checkProgress() {
     isCheckScheduled = false;
     for (ShardRoute route : routes) {
       if (!route.getQueues().stream().allMatch(ShardQueue::isEmpty)) {
         scheduleCheck();
-        route.checkProgress(getNowNanos(), statusReader);
+        route.checkProgress(getNowNanos(), this::readSharedStatus);
       }
     }
   }

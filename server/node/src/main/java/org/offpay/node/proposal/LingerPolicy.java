@@ -68,6 +68,11 @@ final class LingerPolicy {
     }
   }
 
+  /** Makes the next entry collect work at least until {@code endNanos}, unless it has enough. */
+  void extendLinger(long endNanos) {
+    lingerEndNanos += Math.max(0, endNanos - lingerEndNanos);
+  }
+
   /** Returns the time until {@code backlog} is due, which is not positive if it is due now. */
   long getDelayNanos(Backlog backlog, long nowNanos) {
     if (backlog.countItems() == 0) {

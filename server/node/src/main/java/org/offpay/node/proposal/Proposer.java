@@ -65,8 +65,8 @@ public final class Proposer implements AutoCloseable {
   private volatile LongSupplier syncMillis = () -> 0;
 
   /** {@code readExecutor} runs the reads that the apply thread does not. */
-  public Proposer(Executor readExecutor, StageTimers stageTimers) {
-    queue = new SubmissionQueue(MAX_ENTRY_INTERVAL);
+  public Proposer(Executor readExecutor, StageTimers stageTimers, EntryPacer pacer) {
+    queue = new SubmissionQueue(MAX_ENTRY_INTERVAL, pacer);
     this.stageTimers = stageTimers;
     this.readExecutor = readExecutor;
   }

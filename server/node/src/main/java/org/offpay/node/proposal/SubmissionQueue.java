@@ -39,6 +39,7 @@ final class SubmissionQueue {
       boolean isCommitSlow) {}
 
   private final long maxEntryIntervalNanos;
+  private final EntryPacer pacer;
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition delayShortened = lock.newCondition();
   private final LingerPolicy lingerPolicy = new LingerPolicy(System.nanoTime());
@@ -53,7 +54,8 @@ final class SubmissionQueue {
   private long wakeUpNanos = System.nanoTime();
   private boolean isClosed;
 
-  SubmissionQueue(Duration maxEntryInterval) {
+  SubmissionQueue(Duration maxEntryInterval, EntryPacer pacer) {
+    this.pacer = pacer;
     maxEntryIntervalNanos = maxEntryInterval.toNanos();
   }
 
@@ -152,6 +154,8 @@ final class SubmissionQueue {
     int itemCount = batchCommands.size() + batchPaymentCount + batch.readBarriers().size();
     lastEntryNanos = System.nanoTime();
     lingerPolicy.recordEntry(batchPaymentCount, itemCount, lastEntryNanos);
+    lingerPolicy.extendLinger(
+        lastEntryNanos + pacer.recordEntry(this, batchPaymentCount, lastEntryNanos));
     return batch;
   }
 

@@ -9,6 +9,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.offpay.ledger.LedgerMemory;
 import org.offpay.ledger.TableMemory;
+import org.offpay.node.proposal.EntryPacer;
 import org.offpay.storage.engine.DatabaseEnvironment;
 
 /** The threads and caches that a node's replicas share. Close it after them. */
@@ -16,6 +17,7 @@ public final class ReplicaResources implements AutoCloseable {
   final DatabaseEnvironment databaseEnvironment;
   final LedgerMemory ledgerMemory;
   final AllowanceLimit allowanceLimit;
+  final EntryPacer entryPacer = new EntryPacer(System.nanoTime());
 
   // Separate pools, so that neither cold copies nor an audit can delay a balance read. Each
   // replica's admission limits bound their queues.

@@ -135,7 +135,8 @@ public final class ShardReplica implements AutoCloseable {
     queryLimit = new AdmissionLimit("the unanswered queries of shard " + shard, 16 << 20);
     scanLimit = new AdmissionLimit("the unanswered scans of shard " + shard, 256 << 10);
     FileUtils.deleteDirectory(directory.getBackupDirectory().toFile());
-    proposer = new Proposer(resources.queryExecutor, shardClient.getStageTimers());
+    proposer =
+        new Proposer(resources.queryExecutor, shardClient.getStageTimers(), resources.entryPacer);
     stateMachine =
         new LedgerStateMachine(
             shard,

@@ -32,6 +32,14 @@ import org.slf4j.LoggerFactory;
 final class TransferSender {
   private static final Logger LOGGER = LoggerFactory.getLogger(TransferSender.class);
 
+  /**
+   * A round costs a call and three commands, so all pairs of many shards cannot have one a second.
+   */
+  private static final int DESTINATIONS_PER_TURN = 12;
+
+  /** Keeps a credit's time in transit well below the 30 s at which an alert fires. */
+  private static final int MAX_TURN_COUNT = 16;
+
   /** Commits a command on a shard, which may be the sender's own. */
   interface CommandExecutor {
     <R> CompletableFuture<R> executeCommand(int shard, Command<R> command);
@@ -53,6 +61,7 @@ final class TransferSender {
   private final Executor executor;
   private final Map<Integer, Rounds> roundsByDestination = new HashMap<>();
   private long failureCount;
+  private long turn;
 
   /** {@code executor} runs the steps that take the ledger's lock. */
   TransferSender(int shard, Supplier<Ledger> ledger, CommandExecutor commands, Executor executor) {
@@ -62,13 +71,30 @@ final class TransferSender {
     this.executor = executor;
   }
 
-  /** Requests a round for each destination that has unacknowledged credits. */
+  /**
+   * Requests a round for each destination that has a sealed batch, and for those with open credits
+   * whose turn it is. Called once a second on one thread.
+   */
   void flushPendingOutboxes() {
-    for (OutboxStatus outbox : ledger.get().listOutboxes()) {
-      if (outbox.hasOpenCredits() || outbox.acknowledgedSequence() < outbox.sealedSequence()) {
+    List<OutboxStatus> outboxes = ledger.get().listOutboxes();
+    int turnCount =
+        Math.min(
+            MAX_TURN_COUNT, (outboxes.size() + DESTINATIONS_PER_TURN - 1) / DESTINATIONS_PER_TURN);
+    turn++;
+    for (OutboxStatus outbox : outboxes) {
+      // Shifted by the source, so that each destination gets as many batches in every turn.
+      boolean isDue = Math.floorMod(outbox.destinationShard() + shard + turn, turnCount) == 0;
+      if ((isDue && outbox.hasOpenCredits()) || needsDelivery(outbox)) {
         flushOutbox(outbox.destinationShard());
       }
     }
+  }
+
+  /** A running round delivers what it has sealed, and another would seal again out of turn. */
+  private synchronized boolean needsDelivery(OutboxStatus outbox) {
+    Rounds rounds = roundsByDestination.get(outbox.destinationShard());
+    return outbox.acknowledgedSequence() < outbox.sealedSequence()
+        && (rounds == null || !rounds.isRunning);
   }
 
   /**

@@ -10,8 +10,6 @@ import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -46,7 +44,8 @@ public final class VerdictResources implements AutoCloseable {
   final BatchVerifier batchVerifier;
   final CryptoWorkers workers;
   final DecisionTable table;
-  final Set<SignatureQueue> newPaymentQueues = ConcurrentHashMap.newKeySet();
+  final SignatureScheduler newPayments;
+  final SignatureScheduler doubtfulPayments;
 
   /** For the calls that would have to wait for the ledger's lock on a network thread. */
   final ExecutorService screeningExecutor =
@@ -68,6 +67,9 @@ public final class VerdictResources implements AutoCloseable {
     this.keySource = keySource;
     this.batchVerifier = batchVerifier;
     this.workers = workers;
+    newPayments = new SignatureScheduler(workers, batchVerifier, workers.getThreadCount());
+    doubtfulPayments =
+        new SignatureScheduler(workers, batchVerifier, Math.max(1, workers.getThreadCount() / 4));
     table = new DecisionTable(maxTableBytes);
     Arrays.stream(Handling.values())
         .forEach(handling -> uploadCounts.put(handling, new LongAdder()));
@@ -90,23 +92,21 @@ public final class VerdictResources implements AutoCloseable {
 
   /** Returns how long the oldest work for a likely valid payment has waited for a thread. */
   public long getWaitNanos() {
-    return Math.max(
-        workers.getWaitNanos(),
-        newPaymentQueues.stream().mapToLong(SignatureQueue::getWaitNanos).max().orElse(0));
+    return Math.max(workers.getWaitNanos(), newPayments.getWaitNanos());
   }
 
   /** Returns the time that the cryptography so far takes on one thread of the nominal speed. */
   public long getNominalNanos() {
     return TimeUnit.MICROSECONDS.toNanos(
-        batchVerifier.getBatchedCount() * SignatureQueue.BATCHED_MICROS
-            + batchVerifier.getLibraryCount() * SignatureQueue.LIBRARY_MICROS
+        batchVerifier.getBatchedCount() * SignatureScheduler.BATCHED_MICROS
+            + batchVerifier.getLibraryCount() * SignatureScheduler.LIBRARY_MICROS
             + signatureCount.sum() * VerdictService.SIGNATURE_MICROS);
   }
 
   /** Returns the share of its full rate that a thread reaches with the verifier's current state. */
   public double getEfficiency() {
-    return (double) (SignatureQueue.BATCHED_MICROS + VerdictService.SIGNATURE_MICROS)
-        / (SignatureQueue.getHintedMicros(batchVerifier) + VerdictService.SIGNATURE_MICROS);
+    return (double) (SignatureScheduler.BATCHED_MICROS + VerdictService.SIGNATURE_MICROS)
+        / (SignatureScheduler.getHintedMicros(batchVerifier) + VerdictService.SIGNATURE_MICROS);
   }
 
   @Nullable OnlineKeys findKeys() {

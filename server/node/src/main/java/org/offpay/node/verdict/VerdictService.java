@@ -29,10 +29,7 @@ public final class VerdictService implements AutoCloseable {
   private static final int MAX_INLINE_PAYMENT_COUNT = 1_024;
 
   /** A call waits for all of its payments, so this bounds how long junk delays its valid ones. */
-  private static final long MAX_DOUBTFUL_MICROS = 8L * SignatureQueue.BATCH_MICROS;
-
-  /** Bounds the memory of a shard's signature batches. They verify 600,000 payments a second. */
-  private static final int MAX_VERIFYING_THREAD_COUNT = 8;
+  private static final long MAX_DOUBTFUL_MICROS = 8L * SignatureScheduler.BATCH_MICROS;
 
   private static final int SIGNING_JOB_PAYMENT_COUNT = 256;
   static final int SIGNATURE_MICROS = 10;
@@ -45,10 +42,10 @@ public final class VerdictService implements AutoCloseable {
   private final DecisionLoader loader;
 
   /** The payments that match a live allowance and have an unused serial. */
-  private final SignatureQueue newPayments;
+  private final SignatureScheduler.ShardQueue newPayments;
 
   /** The others: junk, late payments, double spends, and copies that are older than the table. */
-  private final SignatureQueue doubtfulPayments;
+  private final SignatureScheduler.ShardQueue doubtfulPayments;
 
   /** Guarded by itself. */
   private final Map<PaymentKey, PendingVerdict> pendingByKey = new HashMap<>();
@@ -70,11 +67,9 @@ public final class VerdictService implements AutoCloseable {
     this.ledgerSource = ledgerSource;
     this.decider = decider;
     this.stageTimers = stageTimers;
-    int threadCount = Math.min(MAX_VERIFYING_THREAD_COUNT, resources.workers.getThreadCount());
-    newPayments = createQueue(threadCount);
-    doubtfulPayments = createQueue(Math.max(1, threadCount / 4));
+    newPayments = createQueue(resources.newPayments);
+    doubtfulPayments = createQueue(resources.doubtfulPayments);
     loader = resources.startLoader(ledgerSource);
-    resources.newPaymentQueues.add(newPayments);
   }
 
   /** Returns one answer for each payment, or fails as the decider has. */
@@ -107,7 +102,7 @@ public final class VerdictService implements AutoCloseable {
 
   @Override
   public void close() {
-    resources.newPaymentQueues.remove(newPayments);
+
     resources.stopLoader(loader);
   }
 
@@ -182,12 +177,9 @@ public final class VerdictService implements AutoCloseable {
     resources.countUploads(isRefused ? Handling.REFUSED : Handling.PROCESSED, doubtful.size());
   }
 
-  private SignatureQueue createQueue(int maxJobCount) {
-    return new SignatureQueue(
-        resources.workers,
-        resources.batchVerifier,
-        maxJobCount,
-        new SignatureQueue.Listener() {
+  private SignatureScheduler.ShardQueue createQueue(SignatureScheduler scheduler) {
+    return scheduler.createQueue(
+        new SignatureScheduler.Listener() {
           @Override
           public void requireDemand() {
             leadershipCheck.run();

@@ -6,7 +6,7 @@
  * call ─▶ DecisionTable ── hit, signed ─────────────────────────────────────▶ answer
  *            │  └───────── hit, unsigned ───────────────────────────┐           ▲
  *            └─ miss ─▶ join a copy in progress, or                 ▼           │
- *                       SignatureQueue ─▶ ledger (archive or log) ─▶ sign ─▶ store
+ *                       SignatureScheduler ─▶ archive or log ──────▶ sign ─▶ store
  * </pre>
  *
  * <p>{@link org.offpay.node.verdict.VerdictService} runs that path for one replica. {@link

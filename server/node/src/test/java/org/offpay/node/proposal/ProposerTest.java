@@ -41,7 +41,8 @@ class ProposerTest {
   private volatile long syncMillis;
   private Executor readExecutor = Runnable::run;
   private final Proposer proposer =
-      new Proposer(task -> readExecutor.execute(task), new StageTimers());
+      new Proposer(
+          task -> readExecutor.execute(task), new StageTimers(), new EntryPacer(System.nanoTime()));
   private final BlockingQueue<CompletableFuture<Long>> readIndexes = new LinkedBlockingQueue<>();
 
   @AfterEach

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.offpay.cluster.monitoring.StageTimers;
 import org.offpay.ledger.LedgerMemory;
 import org.offpay.ledger.LogEntryEncoder;
+import org.offpay.node.proposal.EntryPacer;
 import org.offpay.node.proposal.Proposer;
 import org.offpay.storage.StoreLimits;
 import org.offpay.storage.engine.DatabaseEnvironment;
@@ -26,7 +27,7 @@ class LedgerStateMachineTest {
                 environment,
                 new LedgerMemory(1 << 20, 1 << 20),
                 directory.resolve("store"),
-                new Proposer(Runnable::run, new StageTimers()),
+                new Proposer(Runnable::run, new StageTimers(), new EntryPacer(System.nanoTime())),
                 new TimeLowerBound(),
                 StoreLimits.DEFAULT)) {
       LogEntryEncoder entry =

@@ -34,11 +34,13 @@ import org.offpay.ledger.api.command.AcknowledgeTransfer;
 import org.offpay.ledger.api.command.ApplyTransfer;
 import org.offpay.ledger.api.command.Command;
 import org.offpay.ledger.api.command.SealOutbox;
+import org.offpay.ledger.api.command.SetShardCount;
 import org.offpay.ledger.api.query.PendingCredits;
 import org.offpay.ledger.api.query.Query;
 import org.offpay.ledger.api.query.ReadPendingCredits;
 import org.offpay.ledger.api.query.ReadWallet;
 import org.offpay.ledger.api.query.WalletState;
+import org.offpay.node.proposal.EntryPacer;
 import org.offpay.node.proposal.Proposer;
 import org.offpay.node.warmup.SyntheticPayer;
 import org.offpay.protocol.WalletId;
@@ -165,6 +167,20 @@ class TransferSenderTest {
     assertThat(readPayee().appliedSequences()[SOURCE]).isEqualTo(2);
   }
 
+  @Test
+  void flushPendingOutboxes_manyShards_deliversToADestinationOnlyInItsTurns() {
+    commitCommand(SOURCE, new SetShardCount(48)).join();
+    List<Command<?>> commands = new ArrayList<>();
+    TransferSender sender = createSender((shard, command) -> commands.add(command), Runnable::run);
+
+    for (int second = 0; second < 12; second++) {
+      settlePayments(1);
+      sender.flushPendingOutboxes();
+    }
+
+    assertThat(commands).filteredOn(ApplyTransfer.class::isInstance).hasSize(3);
+  }
+
   private TransferSender createSender(
       BiConsumer<Integer, Command<?>> faultInjector, Executor executor) {
     TransferSender.CommandExecutor commands =
@@ -253,7 +269,7 @@ class TransferSenderTest {
           environment,
           new LedgerMemory(1 << 20, 1 << 20),
           directory.resolve("store-" + shard),
-          new Proposer(Runnable::run, new StageTimers()),
+          new Proposer(Runnable::run, new StageTimers(), new EntryPacer(System.nanoTime())),
           new TimeLowerBound(),
           StoreLimits.DEFAULT);
     }
