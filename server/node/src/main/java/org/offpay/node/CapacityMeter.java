@@ -14,8 +14,9 @@ import org.offpay.consensus.LeaderLoad;
  *
  * <p>The capacity is the number of crypto threads times their speed, which is the nominal time of
  * their operations over the elapsed time. That shows slow cores, other tenants, throttling and
- * pauses alike. Forgeries need more operations, but do not lower the speed. Without work, the speed
- * returns to its nominal value.
+ * pauses alike. Forgeries need more operations, but do not lower the speed. A saturated node
+ * reports its speed of the last moment, and another that of its recent work, which returns to the
+ * nominal value after a minute without any.
  */
 final class CapacityMeter {
   static final long SAMPLE_INTERVAL_MILLIS = 50;
@@ -36,6 +37,9 @@ final class CapacityMeter {
 
   /** The weight that earlier samples keep. It halves in about 0.2 s. */
   private static final double DECAY = 0.85;
+
+  /** The same for the speed of a node that is not saturated. It halves in about 5 s. */
+  private static final double SLOW_DECAY = 0.993;
 
   /**
    * This much work at the nominal speed is added to the samples, and outweighs a few short jobs.
@@ -61,6 +65,8 @@ final class CapacityMeter {
   private double nominalNanos;
   private double busyNanos;
   private double elapsedNanos;
+  private double slowNominalNanos;
+  private double slowBusyNanos;
   private long saturatedSampleCount;
 
   private volatile LeaderLoad load;
@@ -127,6 +133,8 @@ final class CapacityMeter {
     elapsedNanos = elapsedNanos * DECAY + intervalNanos;
     busyNanos = busyNanos * DECAY + addedBusyNanos;
     nominalNanos = nominalNanos * DECAY + addedNominalNanos;
+    slowBusyNanos = slowBusyNanos * SLOW_DECAY + addedBusyNanos;
+    slowNominalNanos = slowNominalNanos * SLOW_DECAY + addedNominalNanos;
 
     long waitNanos = waitSources.stream().mapToLong(LongSupplier::getAsLong).max().orElse(0);
     boolean isSaturated =
@@ -135,18 +143,23 @@ final class CapacityMeter {
             || addedBusyNanos > SATURATED_UTILIZATION * threadCount * intervalNanos;
     saturatedSampleCount = isSaturated ? saturatedSampleCount + 1 : 0;
     // The latest sample is a lower bound, so a node that has recovered from a pause is not slow.
-    double speed =
+    double currentSpeed =
         Math.max(
             (nominalNanos + PRIOR_NANOS) / (busyNanos + PRIOR_NANOS),
             (double) addedNominalNanos / Math.max(addedBusyNanos, intervalNanos));
     double busyThreadCount = busyNanos / elapsedNanos;
+    long saturatedMillis =
+        saturatedSampleCount >= SATURATED_SAMPLE_COUNT && busyThreadCount >= MIN_BUSY_THREAD_COUNT
+            ? saturatedSampleCount * SAMPLE_INTERVAL_MILLIS
+            : 0;
+    double speed =
+        saturatedMillis > 0
+            ? currentSpeed
+            : (slowNominalNanos + PRIOR_NANOS) / (slowBusyNanos + PRIOR_NANOS);
     load =
         new LeaderLoad(
             threadCount * speed * usage.efficiency(),
             Math.min(1, busyThreadCount / threadCount),
-            saturatedSampleCount >= SATURATED_SAMPLE_COUNT
-                    && busyThreadCount >= MIN_BUSY_THREAD_COUNT
-                ? saturatedSampleCount * SAMPLE_INTERVAL_MILLIS
-                : 0);
+            saturatedMillis);
   }
 }

@@ -18,7 +18,7 @@ class CapacityMeterTest {
       new CapacityMeter(THREAD_COUNT, () -> usage, List.of(() -> waitNanos), 0);
 
   @Test
-  void takeSample_signingAtATenthOfTheSpeed_reportsATenthOfTheCapacityUntilItIsIdle() {
+  void takeSample_signingAtATenthOfTheSpeed_reportsATenthOfTheCapacityUntilItIsLongIdle() {
     takeSamples(40, 0.5, 1);
     assertThat(meter.getLoad().capacity()).isCloseTo(THREAD_COUNT, withinPercentage(1));
     assertThat(meter.getLoad().utilization()).isCloseTo(0.5, withinPercentage(1));
@@ -31,6 +31,8 @@ class CapacityMeterTest {
     assertThat(meter.getLoad().capacity()).isCloseTo(0.1 * THREAD_COUNT, withinPercentage(5));
 
     takeSamples(100, 0, 1);
+    assertThat(meter.getLoad().capacity()).isLessThan(0.5 * THREAD_COUNT);
+    takeSamples(2_000, 0, 1);
     assertThat(meter.getLoad().capacity()).isCloseTo(THREAD_COUNT, withinPercentage(1));
     assertThat(meter.getLoad().isSaturated()).isFalse();
   }

@@ -39,10 +39,10 @@ final class LeaderAllocator {
   /** Exceeds the noise of a measured capacity. */
   private static final double MIN_SHEDDING_GAIN = 1.15;
 
-  /** A shorter saturation may be a burst, or a moment's contention, and needs a larger gain. */
+  /** A shorter saturation may be a burst, or a moment's contention. */
   private static final long LASTING_SATURATION_MILLIS = 1_000;
 
-  private static final double MIN_EARLY_SHEDDING_GAIN = 2;
+  private static final double MIN_DOUBTFUL_SHEDDING_GAIN = 2;
 
   /** Below this, a member has room for a leader even if another has more. */
   private static final double LOW_UTILIZATION = 0.4;
@@ -130,15 +130,14 @@ final class LeaderAllocator {
     if (!load.isSaturated()) {
       return Optional.empty();
     }
-    double minGain =
-        load.saturatedMillis() < LASTING_SATURATION_MILLIS
-            ? MIN_EARLY_SHEDDING_GAIN
-            : MIN_SHEDDING_GAIN;
+
     Optional<Candidate> successor =
         group.currentIds().stream()
             .flatMap(memberId -> findCandidate(memberId, reports).stream())
             .filter(Candidate::isWithinSlowStart)
-            .filter(member -> member.getPressureWithOneMore() * minGain < getPressure(load))
+            .filter(
+                member ->
+                    member.getPressureWithOneMore() * getMinGain(load, member) < getPressure(load))
             .min(Comparator.comparingDouble(Candidate::getPressureWithOneMore));
     successor.ifPresent(unused -> startBackoff(load, nowMillis));
     return successor.map(
@@ -151,6 +150,13 @@ final class LeaderAllocator {
                         load.capacity(),
                         member.leaderCount(),
                         member.report().capacity())));
+  }
+
+  /** A transfer costs time, which two saturated nodes regain only if they differ greatly. */
+  private static double getMinGain(LeaderLoad load, Candidate member) {
+    return load.saturatedMillis() < LASTING_SATURATION_MILLIS || member.report().isSaturated()
+        ? MIN_DOUBTFUL_SHEDDING_GAIN
+        : MIN_SHEDDING_GAIN;
   }
 
   private Optional<Move> selectReturn(

@@ -58,9 +58,9 @@ class LeaderAllocatorTest {
   }
 
   @Test
-  void selectMove_allNodesEquallySaturated_movesNothing() {
+  void selectMove_allNodesSaturated_movesNothing() {
     Arrays.fill(capacities, 1);
-    capacities[1] = 1.3;
+    capacities[1] = 1.9;
     startGroups(0, 1, 2, 0, 1, 2);
 
     runFor(60_000);
