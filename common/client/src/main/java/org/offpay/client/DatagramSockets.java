@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import okhttp3.Dns;
 import org.jspecify.annotations.Nullable;
 import org.offpay.protocol.sync.DatagramToken;
 
@@ -32,12 +33,18 @@ final class DatagramSockets implements Closeable {
   private static final int HTTPS_PORT = 443;
 
   private final GatewaySelector gatewaySelector;
+  private final Dns dns;
   private final List<URI> gateways;
   private final Selector selector = Selector.open();
   private final Map<Integer, Link> links = new HashMap<>();
   private final byte[] buffer = new byte[DatagramToken.MAX_DATAGRAM_LENGTH];
 
   DatagramSockets(GatewaySelector gatewaySelector) throws IOException {
+    this(gatewaySelector, Dns.SYSTEM);
+  }
+
+  DatagramSockets(GatewaySelector gatewaySelector, Dns dns) throws IOException {
+    this.dns = dns;
     this.gatewaySelector = gatewaySelector;
     gateways = gatewaySelector.getDirectory().getUrls();
   }
@@ -143,7 +150,7 @@ final class DatagramSockets implements Closeable {
 
     Link(int gatewayIndex) throws IOException {
       this.gatewayIndex = gatewayIndex;
-      addresses = InetAddress.getAllByName(gateways.get(gatewayIndex).getHost());
+      addresses = dns.lookup(gateways.get(gatewayIndex).getHost()).toArray(new InetAddress[0]);
       channels = new DatagramChannel[addresses.length];
       addressIndex = gatewaySelector.getAddressIndex(gatewayIndex) % addresses.length;
     }

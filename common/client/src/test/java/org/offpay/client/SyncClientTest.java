@@ -8,6 +8,7 @@ import java.net.BindException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
@@ -15,8 +16,10 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
 import mockwebserver3.MockResponse;
 import mockwebserver3.MockWebServer;
@@ -24,13 +27,17 @@ import okio.Buffer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.api.ApiJson;
 import org.offpay.api.ErrorCode;
 import org.offpay.api.Problem;
+import org.offpay.api.wallet.GatewayList;
 import org.offpay.protocol.BankId;
 import org.offpay.protocol.crypto.AesGcm;
 import org.offpay.protocol.crypto.SecretBytes;
 import org.offpay.protocol.sync.DatagramToken;
+import org.offpay.protocol.sync.SyncRequest;
 import org.offpay.protocol.sync.SyncResponse;
 import org.offpay.protocol.sync.TokenKeys;
 import org.offpay.protocol.upload.UploadResult;
@@ -147,6 +154,78 @@ class SyncClientTest {
     for (int expectedVersion : new int[] {2, 1, 1}) {
       assertThat((int) https.takeRequest().getBody().getByte(0)).isEqualTo(expectedVersion);
     }
+  }
+
+  @Test
+  void synchronize_severalGateways_fetchesTheirSitesOnceAndKnowsThemAfterARestart()
+      throws IOException {
+    List<URI> urls = List.of(https.url("/a").uri(), https.url("/b").uri());
+    GatewayList list =
+        new GatewayList(List.of(new GatewayList.Entry(7, urls.get(0).toString(), "east", false)));
+    AtomicReference<GatewayList> stored = new AtomicReference<>();
+    GatewayListStore lists =
+        new GatewayListStore() {
+          @Override
+          public Optional<GatewayList> findList() {
+            return Optional.ofNullable(stored.get());
+          }
+
+          @Override
+          public void storeList(GatewayList newList) {
+            stored.set(newList);
+          }
+        };
+    byte[] response = encodeResponse(0, Undecided.PENDING);
+    for (byte[] body : List.of(response, ApiJson.write(list), response)) {
+      https.enqueue(new MockResponse.Builder().body(new Buffer().write(body)).build());
+    }
+
+    for (int processIndex = 0; processIndex < 2; processIndex++) {
+      try (ApiClient gateways = new ApiClient(urls, ClientTls.trustPlatform())) {
+        new SyncClient(gateways, tokens, lists)
+            .synchronize(List.of(new byte[300]), (answer, isDatagram) -> {});
+        assertThat(gateways.getSelector().getDirectory().getList()).isEqualTo(list);
+      }
+    }
+    assertThat(https.getRequestCount()).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sendDueDatagrams_firstAddressOfTheNameIsClosedOrSilent_usesTheSecond(boolean isSilent)
+      throws IOException {
+    InetAddress firstAddress = InetAddress.getAllByName("127.0.0.2")[0];
+    serveDatagrams(index -> encodeResponse(0, Undecided.PENDING), 0);
+    GatewaySelector selector =
+        new GatewaySelector(
+            new GatewayDirectory(List.of(URI.create("https://gateway.test:" + https.getPort()))),
+            0,
+            random);
+    DatagramExchange exchange =
+        new DatagramExchange(
+            AesGcm.createCipher(),
+            random,
+            keys.issueToken(random),
+            new SyncRequest(List.of(new byte[300]), 0, null, null),
+            0,
+            selector,
+            0);
+
+    try (DatagramSocket silent = new DatagramSocket(null);
+        DatagramSockets sockets =
+            new DatagramSockets(selector, host -> List.of(firstAddress, LOOPBACK))) {
+      if (isSilent) {
+        silent.bind(new InetSocketAddress(firstAddress, https.getPort()));
+      }
+      for (long waitNanos = 1; waitNanos > 0; ) {
+        sockets.receiveAnswers(exchange, waitNanos);
+        sockets.sendDueDatagrams(exchange, System.nanoTime());
+        waitNanos = exchange.getWaitNanos(System.nanoTime());
+      }
+    }
+
+    assertThat(exchange.hasAnswer()).isTrue();
+    assertThat(selector.getAddressIndex(0)).isOne();
   }
 
   private ApiClient createClient() {
