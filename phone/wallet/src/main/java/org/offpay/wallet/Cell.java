@@ -15,6 +15,10 @@ final class Cell<V> {
     table = new WalletTable<>(prefix, Function.identity(), encoder, parser);
   }
 
+  int getPrefix() {
+    return table.prefix();
+  }
+
   Optional<V> find(StoreTransaction rows) {
     return table.find(rows, KEY);
   }

@@ -148,7 +148,7 @@ final class Schema {
           tokens -> new ByteWriter().writeList(tokens, DatagramToken::encode).toBytes(),
           reader -> reader.readList(SyncRequest.MAX_TOKEN_COUNT, DatagramToken::readFrom));
   static final Cell<GatewayList> GATEWAY_LIST =
-      new Cell<>(110, Schema::encodeJson, reader -> readJson(reader, GatewayList.class));
+      new Cell<>(125, Schema::encodeJson, reader -> readJson(reader, GatewayList.class));
 
   // Only PaymentHistory writes the tables below.
   static final WalletTable<PaymentId, PaymentRecord> PAYMENTS =
