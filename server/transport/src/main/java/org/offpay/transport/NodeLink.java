@@ -50,7 +50,7 @@ public final class NodeLink implements AutoCloseable {
   private static final long RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MAX_OUTSTANDING_BYTES = 2L * Transport.MAX_PAYLOAD_BYTES;
 
-  private static final int BACKLOG_BYTES = 16 << 10;
+  private static final int BACKLOG_BYTES = 4 << 10;
 
   /** Charged for each call, so that the byte bound also limits the number of small calls. */
   private static final int CALL_OVERHEAD_BYTES = 1024;
@@ -115,6 +115,13 @@ public final class NodeLink implements AutoCloseable {
 
   boolean isIdle() {
     return outstandingBytes.get() == 0;
+  }
+
+  /** Starts to connect unless the link is connected. May be called on any thread. */
+  void connectInAdvance() {
+    if (!isConnected) {
+      Scheduler.of(eventLoop).execute(this::probeNode);
+    }
   }
 
   /** Connects or pings, so that {@link #isResponsive} stays current. Call it on the event loop. */

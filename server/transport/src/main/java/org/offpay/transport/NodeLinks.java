@@ -19,10 +19,14 @@ import org.offpay.transport.RpcException.Reason;
 public final class NodeLinks implements NodeCaller {
   /**
    * A gateway times its round trips on {@code bypass}, where no request delays them. Otherwise that
-   * link has no connection until an unordered call finds a backlog on the other one.
+   * link connects at the first unordered call: behind a backlog, its handshake could outlast an
+   * election timeout.
    */
   private record LinkPair(NodeLink ordered, NodeLink bypass, NodeRoute route) {
     NodeLink selectUnorderedLink() {
+      if (ordered.isResponsive()) {
+        bypass.connectInAdvance();
+      }
       return ordered.hasBacklog() ? bypass : ordered;
     }
 

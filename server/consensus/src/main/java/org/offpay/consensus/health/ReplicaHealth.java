@@ -27,13 +27,14 @@ public final class ReplicaHealth implements MeasuredDelays {
   /** The other members need this long to connect to a replica that has just started. */
   private static final long START_UP_MILLIS = 3_000;
 
-  /** A voter syncs the term and then its vote. An append can wait for the sync before its own. */
+  /** A vote or an append can wait for the sync before its own. */
   private static final int SYNCS_PER_REQUEST = 2;
 
   private final GroupChannel channel;
   private final SyncTimer syncs;
   private final DoubleSupplier relayedGatewayShare;
   private final Supplier<OptionalLong> gatewayRoundTripMillis;
+  private final TransmissionAllowance transmission = new TransmissionAllowance();
   private final AvoidancePolicy policy = new AvoidancePolicy();
   private final Map<Integer, MemberProbe> probes = new ConcurrentHashMap<>();
   private final long startMillis = PauseDetector.getMonotonicMillis();
@@ -97,6 +98,10 @@ public final class ReplicaHealth implements MeasuredDelays {
   /** Returns why this replica is avoided as leader, if it is. */
   public Optional<Slowness> findSlowness() {
     return policy.findSlowness(PauseDetector.getMonotonicMillis());
+  }
+
+  public TransmissionAllowance getTransmission() {
+    return transmission;
   }
 
   /** Returns the duration of this replica's recent syncs. */

@@ -134,7 +134,14 @@ final class ActiveReplica<P extends Proposal> {
       failRequests(PendingProposals.createNotLeaderError("the replica lost its leadership"));
     }
     checkProgress();
-    balancer.checkLeadership(getAppliedIndex(), fasterMemberIds, desired.getPreferredLeaderId());
+    // A transfer would suspend proposals until the appends have arrived.
+    boolean isTransmitting =
+        health.getTransmission().getMillis(listOtherMembers())
+            > JraftOptions.ELECTION_TIMEOUT_MILLIS;
+    balancer.checkLeadership(
+        getAppliedIndex(),
+        fasterMemberIds,
+        isTransmitting ? context.host().nodeId() : desired.getPreferredLeaderId());
     if (isLeader()) {
       reconciler.reconcileMembers(members, desired);
     }
@@ -152,11 +159,13 @@ final class ActiveReplica<P extends Proposal> {
   private void checkProgress() {
     long term = storage.getVotes().getTerm();
     watchdog.addSample(holdsLeadership(), getAppliedIndex(), node.getLastIndex());
+    health.getTransmission().addSample(holdsLeadership(), getAppliedIndex());
     OptionalLong requestMillis = health.findOtherMajorityMillis();
     // If their disks are slow too, the others would commit no sooner.
     long allowanceMillis = 2 * requestMillis.orElse(0);
     if (requestMillis.isPresent()
-        && watchdog.isStalled(allowanceMillis)
+        && watchdog.isStalled(
+            allowanceMillis + health.getTransmission().getMillis(listOtherMembers()))
         && !electionFilter.isAbandoned(term)
         && followers.listResponsive(JraftOptions.ELECTION_TIMEOUT_MILLIS).stream()
             .anyMatch(follower -> follower.matchIndex() >= node.getCommitIndex())) {
@@ -167,6 +176,10 @@ final class ActiveReplica<P extends Proposal> {
           context.options().groupId(),
           watchdog.getStallMillis());
     }
+  }
+
+  private List<Integer> listOtherMembers() {
+    return members.getAllIds().stream().filter(id -> id != context.host().nodeId()).toList();
   }
 
   boolean isLeader() {

@@ -9,10 +9,12 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.google.protobuf.Message;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.offpay.consensus.health.ReplicaHealth;
+import org.offpay.consensus.health.TransmissionAllowance;
 import org.offpay.consensus.jraft.MessageSender;
 import org.offpay.consensus.leader.FollowerProgress;
 import org.offpay.consensus.leader.Followers;
@@ -85,10 +87,18 @@ final class OutboundMessages implements MessageSender {
     if (type == null) {
       return CompletableFuture.failedFuture(createSuppressionError(request));
     }
-    // The library's timeouts assume a fast disk, and it discards a response that comes later.
+    // The library's timeouts assume a fast disk and link, and it discards a later response.
+    long allowanceMillis = 2 * health.getRequestMillis(peerId);
+    TransmissionAllowance transmission = health.getTransmission();
+    int dataBytes = request instanceof AppendEntriesRequest append ? append.getData().size() : 0;
+    if (dataBytes > 0) {
+      transmission.addUnansweredBytes(peerId, dataBytes);
+      allowanceMillis += transmission.getMillis(List.of(peerId));
+    }
     return context
         .channel()
-        .sendProtobuf(peerId, type, request, timeoutMillis + 2 * health.getRequestMillis(peerId))
+        .sendProtobuf(peerId, type, request, timeoutMillis + allowanceMillis)
+        .whenComplete((body, error) -> transmission.addUnansweredBytes(peerId, -dataBytes))
         .thenApply(body -> inspectResponse(peerId, request, RaftResponse.decode(type, body)));
   }
 
