@@ -1,4 +1,4 @@
-# Open: saturated links between nodes cause elections
+# Saturated links between nodes caused repeated elections
 
 `thin_links_cause_elections`. The model that checked the leader's watchdog found it, on 0.6.0 too. With 10,000 bytes a second between all nodes, one upload of 1,000 payments settled after 42 s and 8 elections.
 
@@ -9,7 +9,7 @@
 3. A heartbeat waits behind up to 16 KiB, or for the handshake of the second connection.
 4. A leader that applies no entry for 5 s steps down, and its successor has the same links.
 
-**Fixed part.** Cause 1: any bytes that arrive now count as progress. `SlowLinkTest` fails without the fix. With it, one run of the case took 19 s and 3 elections; the runs vary widely. **Cost:** at most one more pong each 100 ms while a record is incomplete.
+**First fix.** Cause 1: any bytes that arrive now count as progress. `SlowLinkTest` fails without the fix. With it, one run of the case took 19 s and 3 elections; the runs vary widely. **Cost:** at most one more pong each 100 ms while a record is incomplete.
 
 **Dropped attempt.** For cause 2, an append's timeout restarted whenever the follower reported progress on it or on an earlier request. One run each, on an overloaded machine, with the first fix included:
 
@@ -21,5 +21,16 @@
 
 The elections remained, the 30 s were still missed, and the resent appends are what makes a leader with thin links of its own stall and step down, so the attempt could have kept such a leader.
 
-**Why it stays open.** Only a leader's links carry the load. Until another member has led, a leader whose own links are thin sees the same as one in a cluster whose links are all thin, and the first must be replaced (third row).
-So some elections are unavoidable. Nor can any design meet 30 s once the payments need longer than that to reach a second disk. The payments stay spooled, and settled in every run.
+**Second fix.** Only a leader's links carry the load, so one election is needed to tell its own thin links from everybody's. A replica that has seen the group stall for 2 s knows that this has been tried.
+If it leads within the next minute, its stall timeout and its appends' timeouts grow by the time that their unanswered bytes need at 8 kB/s, up to 30 s, and it does not hand over to the preferred leader meanwhile.
+The first leader behaves as before, and bytes that one follower has acknowledged excuse nothing, so a blocked disk is still left after 5 s. For cause 3, the second connection opens in advance, and is used from 4 KiB.
+
+| Build, one run each on a busy machine | Seconds, elections |
+|---|---|
+| Longer timeouts only | 6 and 2: a heartbeat waited for a handshake |
+| Also the second connection; a stall counted from 4 s | 25 and 2; 22 and 1. Both leaders also tried to hand over behind their appends. |
+| As described | 19, 20 and 20, each with 1 |
+
+**Tests.** `TransmissionAllowanceTest`, and the regression script, by name.
+
+**Cost and limit.** Two leaders in a row with thin links of their own keep the shard slow for a minute. No design meets 30 s once the payments need longer than that to reach a second disk.

@@ -42,12 +42,14 @@ SLOW_CASES = {
     "paused_server_stays_unresponsive",
     "spooled_forgeries_delay_pending_payments",
 }
-# These saturate several cores, which would disturb the tests that run beside them.
+# These saturate several cores or time a recovery, so other tests must not run beside them.
 LOAD_REGRESSIONS = {
     "burst_before_deadline_expires",
     "second_pause_expires_waiting_uploads",
     "short_pause_expires_waiting_upload",
     "short_pauses_expire_timely_uploads",
+    "slow_disk_failover_exceeds_30_seconds",
+    "thin_links_cause_elections",
 }
 
 
