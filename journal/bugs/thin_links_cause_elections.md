@@ -27,6 +27,7 @@ The first leader behaves as before, and bytes that one follower has acknowledged
 
 | Build, one run each on a busy machine | Seconds, elections |
 |---|---|
+| Before, with the first fix | 21 and 3; 9 and 2. The case times only the last payment, which it uploads again by itself. |
 | Longer timeouts only | 6 and 2: a heartbeat waited for a handshake |
 | Also the second connection; a stall counted from 4 s | 25 and 2; 22 and 1. Both leaders also tried to hand over behind their appends. |
 | As described | 19, 20 and 20, each with 1 |

@@ -8,11 +8,11 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.offpay.cluster.config.Topology.Node;
@@ -42,7 +42,7 @@ public final class ShardPlacement {
     }
   }
 
-  private final Map<Integer, NodeShare> sharesByNodeId = new TreeMap<>();
+  private final Map<Integer, NodeShare> sharesByNodeId = new LinkedHashMap<>();
   private final ClusterLoad load;
   private final Map<Integer, ShardState> statesByShardId = new HashMap<>();
 
@@ -52,7 +52,9 @@ public final class ShardPlacement {
   /** Starts from {@code shards}, without their replicas outside {@code nodes}. */
   public ShardPlacement(List<Node> nodes, List<Shard> shards, ClusterLoad load) {
     this.load = load;
-    nodes.forEach(node -> sharesByNodeId.put(node.id(), new NodeShare(node.zone())));
+    nodes.stream()
+        .sorted(comparingLong(Node::id))
+        .forEach(node -> sharesByNodeId.put(node.id(), new NodeShare(node.zone())));
     for (Shard shard : shards) {
       replicaSets.add(List.of());
       setShard(shard);
@@ -294,13 +296,15 @@ public final class ShardPlacement {
             .thenComparing(replicas.get(0)::equals));
     for (int leavingId : orderedIds) {
       List<Integer> others = removeNode(replicas, leavingId);
+      long collisionCount = countInZone(others, leavingId);
+      long leavingWeight = getReplicaWeight(leavingId);
       Predicate<Integer> isBetter =
           nodeId -> {
-            long zoneGain = countInZone(others, leavingId) - countInZone(others, nodeId);
+            long zoneGain = collisionCount - countInZone(others, nodeId);
             return zoneGain > 0
                 || (zoneGain == 0
                     && acceptsEqualSpread
-                    && isGain(shardId, getReplicaWeight(leavingId) - getReplicaWeight(nodeId)));
+                    && isGain(shardId, leavingWeight - getReplicaWeight(nodeId)));
           };
       Optional<Integer> best = findBestNode(others, isBetter.and(isCandidate));
       if (best.isPresent()) {
@@ -374,7 +378,11 @@ public final class ShardPlacement {
 
   private long countInZone(List<Integer> nodeIds, int zoneMemberId) {
     String zone = getShare(zoneMemberId).zone;
-    return nodeIds.stream().filter(nodeId -> getShare(nodeId).zone.equals(zone)).count();
+    long count = 0;
+    for (int nodeId : nodeIds) {
+      count += getShare(nodeId).zone.equals(zone) ? 1 : 0;
+    }
+    return count;
   }
 
   private long getReplicaWeight(int nodeId) {

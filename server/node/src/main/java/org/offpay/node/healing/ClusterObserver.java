@@ -29,6 +29,7 @@ final class ClusterObserver {
   private List<ShardStatus> shards = List.of();
   private ClusterLoad load = ClusterLoad.UNKNOWN;
   private long elapsedMillis;
+  private boolean isUpgradeRunning;
 
   ClusterObserver(Topology topology) {
     this.topology = topology;
@@ -54,6 +55,7 @@ final class ClusterObserver {
         workingIds.add(node.nodeId());
       }
     }
+    isUpgradeRunning = nodes.stream().anyMatch(node -> !load.hasReport(node.nodeId()));
     uptimesMillis.keySet().retainAll(workingIds);
     workingIds.forEach(
         nodeId -> uptimesMillis.merge(nodeId, 0L, (uptime, unused) -> uptime + elapsedMillis));
@@ -90,6 +92,11 @@ final class ClusterObserver {
 
   ClusterLoad getLoad() {
     return load;
+  }
+
+  /** Returns whether a node answers without a load, as one of release 0.7.0 does. */
+  boolean isUpgradeRunning() {
+    return isUpgradeRunning;
   }
 
   /** Returns the time between the last two polls. */

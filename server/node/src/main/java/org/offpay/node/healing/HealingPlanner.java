@@ -129,6 +129,9 @@ final class HealingPlanner {
     void planMoves() {
       shards.forEach(this::continueMove);
       listIdleShards().forEach(this::replaceOverdueReplica);
+      if (observer.isUpgradeRunning()) {
+        return;
+      }
 
       Set<Integer> stableIds = observer.listWorkingNodes(delay);
       Set<Integer> returnedIds = new TreeSet<>(vacatedIds);

@@ -144,6 +144,17 @@ class HealingPlannerTest {
   }
 
   @Test
+  void createPlan_duringAnUpgrade_onlyReplacesAndOnlyOntoUpgradedNodes() {
+    cluster.oldReleaseIds.add(4);
+    cluster.downIds.add(2);
+    cluster.runFor(HEALING_TIME);
+    cluster.downIds.clear();
+    cluster.runFor(HEALING_TIME);
+
+    assertThat(cluster.countReplicas(3)).isEqualTo(6);
+  }
+
+  @Test
   void createPlan_sparesAreSmall_leavesRoomOnThemAndReportsTheRest() {
     cluster.volumeBytesByNodeId.put(3, 2 * SimulatedGroups.SHARD_BYTES);
     cluster.volumeBytesByNodeId.put(4, 5 * SimulatedGroups.SHARD_BYTES);

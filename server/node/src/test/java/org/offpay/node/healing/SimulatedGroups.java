@@ -42,6 +42,9 @@ final class SimulatedGroups {
   /** Nodes whose downloads restart before they end. */
   final Set<Integer> restartingIds = new HashSet<>();
 
+  /** Nodes of release 0.7.0. */
+  final Set<Integer> oldReleaseIds = new HashSet<>();
+
   final Map<Integer, Long> volumeBytesByNodeId = new HashMap<>();
   final Map<Integer, Double> busyCoresByNodeId = new HashMap<>();
   Topology topology;
@@ -92,7 +95,11 @@ final class SimulatedGroups {
       observer.recordPoll(
           topology,
           upNodes.stream().map(this::createStatus).toList(),
-          new ClusterLoad(upNodes.stream().map(this::createLoad).toList()),
+          new ClusterLoad(
+              upNodes.stream()
+                  .filter(node -> !oldReleaseIds.contains(node.id()))
+                  .map(this::createLoad)
+                  .toList()),
           POLL_MILLIS);
       if (findLeader(topology.getShard(0)) >= 0) {
         applyPlan(planner.createPlan(settings));
