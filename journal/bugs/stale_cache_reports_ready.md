@@ -8,7 +8,7 @@ s of the observation.
 **Cause.** [Readiness](empty_node_is_ready_before_its_replicas.md) took any cached topology for the current one.
 
 **Fix.** A node is ready only once shard 0 or another node has confirmed its topology to this process. That also holds for a node with current
-replicas, since an image can lack only the later ones.
+replicas, since an image can lack only the later ones. The first attempt still failed the script: a node asks every node for the topology, and took its own answer for a confirmation.
 
 **Tests.** The regression script of this name, and `ReadinessTest`.
 

@@ -1,6 +1,7 @@
 """Runs each server on its own Host, and injects reboots, power losses and disk faults."""
 
 import contextlib
+import json
 import random
 import signal
 import threading
@@ -39,6 +40,13 @@ class HostedCluster(Cluster):
         self.start_process(
             server, *arguments, java_option=host.java_option, extra_environment=host.environment
         )
+
+    def get_monitoring_port(self, server: str) -> int:
+        """An added node's port does not follow from its id."""
+        if server in GATEWAYS:
+            return super().get_monitoring_port(server)
+        config = json.loads((self.directory / server / "node.json").read_text())
+        return int(config["monitoring_address"].rpartition(":")[2])
 
     def close(self) -> None:
         super().close()

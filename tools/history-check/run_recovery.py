@@ -30,9 +30,12 @@ FAULTS_PER_CHANGE = 3
 HEALING_DELAY = "20s"
 
 
+def read_topology(cluster: Cluster) -> Any:
+    return json.loads((cluster.directory / "cluster.json").read_text())["topology"]
+
+
 def list_placements(cluster: Cluster, start_us: float, end_us: float) -> list[Placement]:
-    shards = json.loads((cluster.directory / "cluster.json").read_text())["topology"]["shards"]
-    return parse_placements(shards, start_us, end_us)
+    return parse_placements(read_topology(cluster)["shards"], start_us, end_us)
 
 
 def parse_placements(
@@ -51,7 +54,6 @@ class TopologyChanger:
         self._cluster = cluster
         self._recorder = recorder
         self._injector = injector
-        self._next_node_id = len(NODES)
         self._zones = {node: f"zone-{node}" for node in NODES}
         recorder.placements = list_placements(cluster, -math.inf, math.inf)
 
@@ -103,10 +105,12 @@ class TopologyChanger:
         ] + placements
 
     def add_node(self, replaced_node: str) -> str:
-        node = f"node-{self._next_node_id}"
-        self._next_node_id += 1
-        zone = self._zones[node] = self._zones[replaced_node]
-        self.change_topology("add-node", f"{self._cluster.host}:{get_port(node)}@{zone}")
+        address = f"{self._cluster.host}:{get_port(f'node-{len(self._zones)}')}"
+        self.change_topology("add-node", f"{address}@{self._zones[replaced_node]}")
+        # A repeated `add-node` may choose the next id.
+        nodes = read_topology(self._cluster)["nodes"]
+        node = next(f"node-{added['id']}" for added in nodes if added["address"] == address)
+        self._zones[node] = self._zones[replaced_node]
         self._cluster.start_server(node)
         self._injector.add_node(node)
         return node

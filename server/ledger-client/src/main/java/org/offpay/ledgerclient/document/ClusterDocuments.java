@@ -17,6 +17,7 @@ import java.util.function.Function;
 import org.offpay.cluster.config.Address;
 import org.offpay.cluster.config.DocumentType;
 import org.offpay.cluster.config.Topology;
+import org.offpay.cluster.tls.Identity;
 import org.offpay.io.CriticalThreads;
 import org.offpay.ledger.api.Cbor;
 import org.offpay.ledger.api.Document;
@@ -71,8 +72,15 @@ public final class ClusterDocuments implements AutoCloseable {
       DocumentWatcher<Topology> topology,
       Transport transport,
       Map<Integer, Address> peerAddresses) {
+    // A node's own answer shows only what its disk holds, which may be an old image.
+    Identity self = transport.getCredentials().getIdentity();
     discoveries.add(
-        new DocumentDiscovery(topology, TOPOLOGY_DISCOVERY_POLL_COUNT, topology::offerDocument));
+        new DocumentDiscovery(
+            topology,
+            TOPOLOGY_DISCOVERY_POLL_COUNT,
+            topology::offerDocument,
+            versions ->
+                versions.keySet().stream().anyMatch(id -> !Identity.ofNode(id).equals(self))));
     schedulePoll(
         () ->
             discoveries.forEach(
