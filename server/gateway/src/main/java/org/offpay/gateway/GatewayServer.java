@@ -112,8 +112,7 @@ public final class GatewayServer implements AutoCloseable {
         addResource(
             MonitoringServer.start(
                 config.monitoringAddress(), directory, registry, () -> readinessProblem.get()));
-    KeyRingOpener opener =
-        new KeyRingOpener(NativeCryptoProvider.INSTANCE, directory);
+    KeyRingOpener opener = new KeyRingOpener(NativeCryptoProvider.INSTANCE, directory);
     DocumentType<OnlineKeys> keyType = KeyRingDocument.createOpenedType(opener::openRing);
     OnlineKeys initialKeys = keyType.readInitialValue(directory);
     // Each restore generates new keys.
