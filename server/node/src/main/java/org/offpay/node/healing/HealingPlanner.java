@@ -163,15 +163,24 @@ final class HealingPlanner {
     private void continueMove(ShardStatus shard) {
       int shardId = shard.placement().id();
       ShardMove move = movesByShardId.get(shardId);
-      if (move != null
-          && move.getTarget().replicas().stream()
-              .allMatch(id -> topology.findNode(id).isPresent())) {
+      if (move != null && isStillValid(shard, move.getTarget())) {
         advanceMove(shard, move, observer.getElapsedMillis());
       } else if (shard.leaderId() != null && shard.findMembershipProblem().isPresent()) {
         advanceMove(shard, new ShardMove(shard.placement(), delay), 0);
       } else {
         movesByShardId.remove(shardId);
       }
+    }
+
+    /** A move that only waits for a new member's download must not delay a replacement. */
+    private boolean isStillValid(ShardStatus shard, Shard target) {
+      List<Integer> nodeIds = target.replicas();
+      boolean needsReplacement =
+          shard.leaderId() != null
+              && shard.listMembers().equals(nodeIds)
+              && nodeIds.stream().anyMatch(nodeId -> observer.isOverdue(shard, nodeId, delay));
+      return !needsReplacement
+          && nodeIds.stream().allMatch(nodeId -> topology.findNode(nodeId).isPresent());
     }
 
     private void advanceMove(ShardStatus shard, ShardMove move, long elapsedMillis) {

@@ -155,6 +155,20 @@ class HealingPlannerTest {
   }
 
   @Test
+  void createPlan_secondNodeDiesWhileANewMemberLags_replacesItToo() {
+    SimulatedGroups oneShard = new SimulatedGroups("abccb", 3, 1, 3);
+    oneShard.laggingIds.add(3);
+    oneShard.downIds.add(2);
+    oneShard.runFor(Duration.ofMinutes(6));
+    assertThat(oneShard.getMembers(0)).containsExactly(0, 1, 3);
+
+    oneShard.downIds.add(1);
+    oneShard.runFor(Duration.ofMinutes(6));
+
+    assertThat(oneShard.getMembers(0)).containsExactly(0, 3, 4);
+  }
+
+  @Test
   void createPlan_sparesAreSmall_leavesRoomOnThemAndReportsTheRest() {
     cluster.volumeBytesByNodeId.put(3, 2 * SimulatedGroups.SHARD_BYTES);
     cluster.volumeBytesByNodeId.put(4, 5 * SimulatedGroups.SHARD_BYTES);

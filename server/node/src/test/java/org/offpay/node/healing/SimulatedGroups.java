@@ -42,6 +42,9 @@ final class SimulatedGroups {
   /** Nodes whose downloads restart before they end. */
   final Set<Integer> restartingIds = new HashSet<>();
 
+  /** Nodes whose replicas join, but do not catch up. */
+  final Set<Integer> laggingIds = new HashSet<>();
+
   /** Nodes of release 0.7.0. */
   final Set<Integer> oldReleaseIds = new HashSet<>();
 
@@ -199,7 +202,7 @@ final class SimulatedGroups {
               members,
               0,
               0,
-              isCaughtUp,
+              isCaughtUp && !laggingIds.contains(node.id()),
               List.of(),
               "",
               0,
