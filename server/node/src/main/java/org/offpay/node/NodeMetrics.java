@@ -12,7 +12,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.offpay.cluster.config.Topology;
@@ -25,6 +27,7 @@ import org.offpay.node.replica.ShardReplica;
 /** Registers a node's Prometheus metrics. A replica's metrics are 0 while it is not running. */
 final class NodeMetrics {
   private static final double MILLIS_PER_SECOND = 1000;
+  private static final long MAX_SIZE_AGE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final MeterRegistry registry;
   private final HostedReplicas replicas;
@@ -34,14 +37,34 @@ final class NodeMetrics {
   NodeMetrics(MeterRegistry registry, HostedReplicas replicas, Path dataDirectory) {
     this.registry = registry;
     this.replicas = replicas;
-    Gauge.builder("offpay.data.directory.bytes", () -> DiskUsage.sumFileSizes(dataDirectory, "**"))
+    Gauge.builder("offpay.data.directory.bytes", createSizeReader(dataDirectory, "**"))
         .description("Size of the data directory, with hard links counted once")
         .register(registry);
-    Gauge.builder(
-            "offpay.raft.log.bytes", () -> DiskUsage.sumFileSizes(dataDirectory, "*/raft/*/log/**"))
+    Gauge.builder("offpay.raft.log.bytes", createSizeReader(dataDirectory, "*/raft/*/log/**"))
         .description("Size of the Raft logs")
         .register(registry);
     DiskMetrics.registerGauges(registry, dataDirectory);
+  }
+
+  /**
+   * Repeats its last result for 20 times as long as the walk took, which is long with many shards.
+   */
+  private static Supplier<Number> createSizeReader(Path directory, String glob) {
+    return new Supplier<>() {
+      private long expiryNanos = System.nanoTime();
+      private Number sizeBytes = 0;
+
+      @Override
+      public synchronized Number get() {
+        long startNanos = System.nanoTime();
+        if (startNanos - expiryNanos >= 0) {
+          sizeBytes = DiskUsage.sumFileSizes(directory, glob);
+          expiryNanos =
+              startNanos + Math.min(MAX_SIZE_AGE_NANOS, 20 * (System.nanoTime() - startNanos));
+        }
+        return sizeBytes;
+      }
+    };
   }
 
   /** Reports exactly the shards that {@code topology} places on {@code nodeId} from now on. */

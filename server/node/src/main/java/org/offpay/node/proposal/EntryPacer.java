@@ -23,7 +23,7 @@ public final class EntryPacer {
   // Guarded by this.
   private final Set<Object> activeLeaders = new HashSet<>();
   private long windowEndNanos;
-  private long intervalNanos;
+  private int previousLeaderCount;
 
   public EntryPacer(long nowNanos) {
     windowEndNanos = nowNanos + WINDOW_NANOS;
@@ -36,18 +36,16 @@ public final class EntryPacer {
    */
   synchronized long recordEntry(Object leader, int paymentCount, long nowNanos) {
     if (nowNanos - windowEndNanos >= 0) {
-      int leaderCount = nowNanos - windowEndNanos < WINDOW_NANOS ? activeLeaders.size() : 0;
-      intervalNanos =
-          leaderCount <= UNPACED_LEADER_COUNT
-              ? 0
-              : Math.min(MAX_INTERVAL_NANOS, leaderCount * INTERVAL_NANOS_PER_LEADER);
+      previousLeaderCount = nowNanos - windowEndNanos < WINDOW_NANOS ? activeLeaders.size() : 0;
       activeLeaders.clear();
       windowEndNanos = nowNanos + WINDOW_NANOS;
     }
-    // A lone payment never waits, and shows that its shard is not busy.
-    if (paymentCount > 1) {
+    if (paymentCount > 0) {
       activeLeaders.add(leader);
     }
-    return intervalNanos;
+    int leaderCount = Math.max(previousLeaderCount, activeLeaders.size());
+    return leaderCount <= UNPACED_LEADER_COUNT
+        ? 0
+        : Math.min(MAX_INTERVAL_NANOS, leaderCount * INTERVAL_NANOS_PER_LEADER);
   }
 }

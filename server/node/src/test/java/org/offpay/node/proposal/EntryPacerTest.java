@@ -8,13 +8,16 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class EntryPacerTest {
   @ParameterizedTest
-  @CsvSource({"4, 50, 0", "10, 50, 60", "43, 50, 258", "128, 50, 300", "43, 1, 0"})
+  @CsvSource({"4, 50, 0", "10, 50, 60", "43, 50, 258", "128, 50, 300", "43, 0, 0"})
   void recordEntry_busyLeaders_spacesEntriesByTheirNumberUntilTheyAreIdle(
       int leaderCount, int paymentCount, long expectedMillis) {
     EntryPacer pacer = new EntryPacer(0);
     for (int leader = 0; leader < leaderCount; leader++) {
-      assertThat(pacer.recordEntry(leader, paymentCount, 0)).isZero();
+      pacer.recordEntry(leader, paymentCount, 0);
     }
+
+    assertThat(pacer.recordEntry(0, paymentCount, 0))
+        .isEqualTo(MILLISECONDS.toNanos(expectedMillis));
 
     assertThat(pacer.recordEntry(0, paymentCount, MILLISECONDS.toNanos(500)))
         .isEqualTo(MILLISECONDS.toNanos(expectedMillis));
