@@ -93,6 +93,7 @@
               <artifactItems>
                 <artifactItem><groupId>org.robolectric</groupId><artifactId>android-all</artifactId></artifactItem>
                 <artifactItem><groupId>org.robolectric</groupId><artifactId>android-all-instrumented</artifactId><version>${android.version}-i7</version></artifactItem>
+                <artifactItem><groupId>org.robolectric</groupId><artifactId>android-all-instrumented</artifactId><version>8.0.0_r4-robolectric-r1-i7</version></artifactItem>
                 <artifactItem><groupId>com.android.tools</groupId><artifactId>r8</artifactId><version>8.7.18</version><destFileName>builder/r8.jar</destFileName></artifactItem>
                 <artifactItem><groupId>com.android.tools.build</groupId><artifactId>apksig</artifactId><version>8.7.3</version><destFileName>builder/apksig.jar</destFileName></artifactItem>
                 <artifactItem><groupId>org.smali</groupId><artifactId>dexlib2</artifactId><version>2.5.2</version><destFileName>builder/dexlib2.jar</destFileName></artifactItem>

@@ -58,7 +58,7 @@ final class ApkBuilder {
                 TARGET.resolve("aapt2.pro"),
                 TARGET.resolve("tools/okhttp/proguard.txt"))
             .setMinApiLevel(MIN_API_LEVEL)
-            .setOutput(output, OutputMode.DexIndexed);
+            .setOutput(output, OutputMode.DexIndexed, /* includeDataResources= */ false);
     try (Stream<Path> files = Files.walk(TARGET.resolve("classes"))) {
       command.addProgramFiles(files.filter(file -> file.toString().endsWith(".class")).toList());
     }
@@ -69,6 +69,8 @@ final class ApkBuilder {
     R8.run(command.build());
   }
 
+  @SuppressWarnings(
+      "deprecation") // The replacement of this SignerConfig.Builder is for key services.
   private static void signApk(File unsigned, File signed) throws Exception {
     String keystoreName = System.getProperty("keystore");
     Path keystoreFile = keystoreName.isEmpty() ? createTestKeystore() : Path.of(keystoreName);

@@ -43,6 +43,10 @@ export interface Settings {
     requestSequence: number;
     /** The latest load, until the user dismisses its outcome. */
     load?: Load;
+    /** The amount that synchronizations keep loaded, and the end of the delay after a refusal. */
+    kept?: { amount: number; retryAtMillis?: number };
+    /** Present while `load` is for `kept`. A plain load absorbs no remainder. */
+    automaticLoad?: { isPlain: boolean; displacedLoad?: Load };
     balance?: { amount: number; isLowerBound: boolean; readAtMillis: number };
     /** The largest unsettled total to accept from one payer. */
     payerLimit?: number;
@@ -93,6 +97,8 @@ export interface AllowanceRecord {
   /** The bank has refused its key or a payment after a restore, so it may have no record of it. */
   mayBeLost?: boolean;
   ticketBook?: TicketBook;
+  /** Absent if release 0.7.0 or another phone loaded it. */
+  loadedAtMillis?: number;
 }
 
 export interface RequestRecord {

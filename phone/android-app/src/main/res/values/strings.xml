@@ -182,12 +182,19 @@
   <string name="load_repeated">Your earlier load of %1$s went through. It was loaded only once.</string>
   <string name="usable_until">Usable until %1$s.</string>
   <string name="unusable_money">Another %1$s cannot be spent here, and returns to your bank balance.</string>
+  <string name="keep_loaded">Keep loaded</string>
+  <string name="keep_heading">Be ready when the signal goes</string>
+  <string name="keep_text">With signal, this phone tops itself up from your bank balance once a tenth is spent, and renews the money before it expires.</string>
+  <string name="keep_hint">How much should always be here?</string>
+  <string name="keep_short">Could not keep %1$s loaded. Check your bank balance.</string>
+  <string name="choose_amount">Choose an amount</string>
+  <string name="turn_off">Turn off</string>
   <string name="bank_balance">Bank balance</string>
   <string name="balance_text">Your bank balance is %1$s.</string>
   <string name="balance_at_least">Your bank balance is at least %1$s.</string>
   <string name="unload">Unload</string>
   <string name="unload_all">Unload all</string>
-  <string name="unload_text">It returns to your bank balance. This needs signal.</string>
+  <string name="unload_text">It returns to your bank balance, and “Keep loaded” turns off. This needs signal.</string>
   <string name="unload_done">Unloaded %1$s.</string>
 
   <!-- Failures -->
@@ -204,7 +211,7 @@
   <string name="error_balance">Your bank balance is too low.</string>
   <string name="error_limit">That amount is over the bank’s limit.</string>
   <string name="error_frozen">The bank has stopped this wallet. Please contact it.</string>
-  <string name="error_not_permitted">Only the owner’s phone can do that.</string>
+  <string name="error_not_permitted">The bank does not let this phone do that. Please contact it.</string>
   <string name="error_not_refundable">The bank cannot refund this payment now.</string>
   <string name="error_load_unknown">An earlier load was interrupted. Check your bank balance before you load again.</string>
   <string name="error_network">The bank did not answer. Try again with signal: nothing is done twice.</string>

@@ -11,6 +11,8 @@ import {
   sumUnspentAmounts,
 } from "../wallet/allowances.js";
 import { removeWallet } from "../wallet/enrolment.js";
+import { isShortOfKeptAmount, setKeptAmount } from "../wallet/kept-amount.js";
+import { isLoadUnfinished } from "../wallet/loads.js";
 import { formatAmount, sumPayments } from "../wallet/money.js";
 import { unloadAllowances } from "../wallet/online.js";
 import { canUnload, listPendingUnloads } from "../wallet/unloading.js";
@@ -30,7 +32,7 @@ const STORAGE_WARNING =
 export async function renderAccount(app) {
   const context = await app.store.readContext();
   const { currency } = context.bank;
-  const { balance, device, payerLimit, walletId } = context.account;
+  const { balance, device, kept, payerLimit, walletId } = context.account;
   const allowances = await listUnspentAllowances(app.store);
   const unloadableAmount = await getUnloadableAmount(app, context);
   const limit = payerLimit ? formatAmount(currency, payerLimit) : "none";
@@ -48,6 +50,7 @@ export async function renderAccount(app) {
     </section>
     ${allowances.map((record) => renderAllowance(context, record))}
     ${unloadableAmount > 0 ? renderButton("Unload", () => app.openRoute({ screen: "unload" }), "secondary") : nothing}
+    ${device ? nothing : renderButton(`Keep loaded: ${kept ? formatAmount(currency, kept.amount) : "off"}`, () => app.openRoute({ screen: "keptAmount" }), "secondary")}
     ${renderButton(`Limit per customer: ${limit}`, () => app.openRoute({ screen: "payerLimit" }), "secondary")}
     ${app.installation.isStoragePersistent ? nothing : renderNotice("warning", STORAGE_WARNING)}
     ${renderButton("Remove wallet from this phone", () => app.runAction(confirmRemoval), "link")}
@@ -81,9 +84,42 @@ export async function renderUnload(app) {
     <p class="amount">${amount}</p>
     <p>goes back to your bank balance now.</p>
     <p class="hint">This needs signal. Payments that you have made still settle.</p>
+    ${context.account.kept ? html`<p class="hint">“Keep loaded” turns off.</p>` : nothing}
   </section>`;
   const actions = renderButton(`Unload ${amount}`, () => app.runAction(submitUnload));
   return { title: "Unload", content, actions };
+}
+
+/**
+ * @param {App} app
+ * @param {Context} context
+ */
+export async function renderKeptAmountNotice(app, context) {
+  const { kept, load } = context.account;
+  const records = await app.store.database.getAll("allowances");
+  if (!kept || isLoadUnfinished(load) || !isShortOfKeptAmount(context, records)) return nothing;
+  const text = `Keeping ${formatAmount(context.bank.currency, kept.amount)} loaded needs signal and enough bank balance.`;
+  return renderNotice("pending", text, () => app.openRoute({ screen: "account" }));
+}
+
+/** @param {App} app */
+export async function renderKeptAmount(app) {
+  /** @type {(amount: number | undefined) => Promise<Route>} */
+  const saveAmount = async (amount) => {
+    await setKeptAmount(app.store, amount);
+    app.sync.requestSync();
+    return { screen: "account" };
+  };
+  const content = html`
+    <p class="hint">While open with signal, this phone tops itself up once a tenth is spent.</p>
+    ${await renderAmountForm(app, "Keep this loaded", saveAmount)}
+  `;
+  const actions = renderButton(
+    "Turn off",
+    () => app.runAction(() => saveAmount(undefined)),
+    "link",
+  );
+  return { title: "Keep loaded", content, actions };
 }
 
 /** @param {App} app */

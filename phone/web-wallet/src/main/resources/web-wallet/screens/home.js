@@ -6,7 +6,7 @@ import { isLoadUnfinished } from "../wallet/loads.js";
 import { formatAmount } from "../wallet/money.js";
 import { findUnseenRejection, listRecentPayments, markRejectionSeen } from "../wallet/payments.js";
 import { findOpenRequest } from "../wallet/requests.js";
-import { renderUnloadNotice } from "./account.js";
+import { renderKeptAmountNotice, renderUnloadNotice } from "./account.js";
 import {
   describeEmptyWallet,
   describeUnspentMoney,
@@ -31,8 +31,9 @@ export async function renderHome(app) {
   const request = (await findOpenRequest(app.store))?.request;
   const content = html`
     ${renderStatusNotice(app, context)} ${await renderLoadNotice(app, context)}
-    ${await renderUnloadNotice(app, context)} ${await renderRefundNotice(app, context)}
-    ${await renderRefundRequestNotices(app, context)} ${await renderRejectionNotice(app, context)}
+    ${await renderKeptAmountNotice(app, context)} ${await renderUnloadNotice(app, context)}
+    ${await renderRefundNotice(app, context)} ${await renderRefundRequestNotices(app, context)}
+    ${await renderRejectionNotice(app, context)}
     ${device ? html`<p class="hint">Selling as <bdi>${device.name}</bdi>.</p>` : await renderFunds(app, context, recent[0]?.direction === "received")}
     ${await renderTotals(app, context)} ${renderPaymentList(app, context, recent)}
   `;
@@ -82,7 +83,7 @@ function renderStatusNotice(app, { account }) {
  */
 async function renderLoadNotice(app, context) {
   const { load } = context.account;
-  if (!load) return nothing;
+  if (!load || context.account.automaticLoad) return nothing;
   const { label, severity } = await describeLoadState(app, context, load);
   const text = `${label}: ${formatAmount(context.bank.currency, load.amount)}`;
   return renderNotice(severity, text, () => app.openRoute({ screen: "load" }));

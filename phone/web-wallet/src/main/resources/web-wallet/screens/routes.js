@@ -1,4 +1,4 @@
-import { renderAccount, renderPayerLimit, renderUnload } from "./account.js";
+import { renderAccount, renderKeptAmount, renderPayerLimit, renderUnload } from "./account.js";
 import { renderCarry, renderHandOver } from "./carry.js";
 import { renderEnrolment } from "./enrolment.js";
 import { renderHistory } from "./history.js";
@@ -19,7 +19,7 @@ import { renderTakings } from "./takings.js";
  */
 
 /**
- * @typedef {{ screen: "load" | "unload" | "account" | "payerLimit" | "carry" }
+ * @typedef {{ screen: "load" | "unload" | "account" | "payerLimit" | "keptAmount" | "carry" }
  *   | { screen: "price", abandonedId?: string }
  *   | { screen: "enrolment", code?: string }
  *   | { screen: "request" | "confirmation", request: PaymentRequest }
@@ -73,6 +73,8 @@ export async function renderRoute(app, route) {
       return renderAccount(app);
     case "load":
       return renderLoad(app);
+    case "keptAmount":
+      return renderKeptAmount(app);
     case "payerLimit":
       return renderPayerLimit(app);
     default:

@@ -64,6 +64,7 @@ export async function storeBankInfo(store, info) {
  */
 async function changeCurrency(store, oldCurrency, bank) {
   const account = await store.getSetting("account");
+  delete account?.kept;
   if (account?.payerLimit) {
     const scale = 10 ** (bank.currency.minorUnitDigits - oldCurrency.minorUnitDigits);
     account.payerLimit = Math.max(1, Math.round(account.payerLimit * scale));

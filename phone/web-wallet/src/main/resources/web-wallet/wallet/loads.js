@@ -41,14 +41,16 @@ export function queueLoad(store, amount) {
     const { account, bank } = await store.readContext();
     const earlier = account.load;
     // A user who has not seen the outcome of a load and repeats it expects the amount once.
-    if (earlier?.amount === amount && earlier.state !== "refused") return;
+    if (!account.automaticLoad && earlier?.amount === amount && earlier.state !== "refused") return;
     if (isLoadUnfinished(earlier)) throw new WalletError("Your last load is not finished.");
     if (amount > bank.maxCeiling) {
       throw new WalletError(
         `You can load at most ${formatAmount(bank.currency, bank.maxCeiling)} at once.`,
       );
     }
-    await store.commitChanges({ account: { ...account, load: { state: "queued", amount } } });
+    await store.commitChanges({
+      account: { ...account, automaticLoad: undefined, load: { state: "queued", amount } },
+    });
   });
 }
 
@@ -158,8 +160,9 @@ async function prepareLoad(store, session, expectedState) {
     const total = amount + sumUnspentAmounts(candidates);
     // If the funds cover the total, a refusal had a cause that unloading would not remove.
     const canMerge =
+      !account.automaticLoad?.isPlain &&
       !(await session.mayLackPayments()) &&
-      amount <= availableAmount &&
+      amount <= Math.max(0, availableAmount) &&
       total <= bank.maxCeiling &&
       (!wasRefused || total > availableAmount);
     const merged = canMerge ? candidates : [];
@@ -194,7 +197,8 @@ async function storeAllowance(store, session, sentLoad, issued, isInBalance) {
   const allowance = await decodeFromBank(store, ALLOWANCE, issued.signed_allowance);
   // If it has paid, a copy of this database has had the answer.
   const isSpendable = !session.isAllowanceUsed(allowance.firstSerial);
-  const unused = { allowance, usedSerialCount: 0, spentAmount: 0, isSpendable };
+  const loadedAtMillis = (await store.readContext()).nowMillis;
+  const unused = { allowance, usedSerialCount: 0, spentAmount: 0, isSpendable, loadedAtMillis };
   const record = await replaceTicketBook(store, unused, issued);
   await store.runExclusive(async () => {
     const context = await store.readContext();

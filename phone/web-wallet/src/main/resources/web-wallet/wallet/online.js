@@ -5,6 +5,7 @@ import { fileClaims } from "./claims.js";
 import { exchangeDeclines } from "./declines.js";
 import { stopSpendingLostAllowances } from "./epoch-rollback.js";
 import { GatewayError, isUnavailable } from "./gateway.js";
+import { restoreKeptAmount } from "./kept-amount.js";
 import { finishLoad, isLoadUnfinished } from "./loads.js";
 import { isLostRefund, queueDueRefunds, sendQueuedRefunds } from "./refunds.js";
 import { endAbandonedSales } from "./sales.js";
@@ -63,7 +64,7 @@ export function unloadAllowances(store) {
       const unloads = await signUnloads(context, await store.database.getAll("allowances"));
       if (unloads.length === 0)
         throw new WalletError("This phone has no money that it can unload.");
-      await commitSpendings(store, unloads, {});
+      await commitSpendings(store, unloads, { account: { ...context.account, kept: undefined } });
     });
   });
 }
@@ -75,11 +76,13 @@ export function unloadAllowances(store) {
 async function synchronizeAccount(store, session) {
   await session.readForgottenPayments();
   // These need only the wallet's own shard, so they precede the rest of the statement.
-  const loadError = await finishLoad(store, session).catch((/** @type {unknown} */ error) => {
-    // A bank without memory for allowances may answer so for days.
-    if (error instanceof GatewayError && error.problem.code === "overloaded") return error;
-    throw error;
-  });
+  const loadError = await finishLoad(store, session)
+    .then(() => restoreKeptAmount(store, session))
+    .catch((/** @type {unknown} */ error) => {
+      // A bank without memory for allowances may answer so for days.
+      if (error instanceof GatewayError && error.problem.code === "overloaded") return error;
+      throw error;
+    });
   await refreshTicketBooks(store);
   // Each failed refund takes a gateway's timeout, which a load must not wait for again.
   const finishNewLoad = async () => {

@@ -20,8 +20,8 @@ public final class OffpayApplication extends Application {
   private final ExecutorService walletExecutor =
       Executors.newSingleThreadExecutor(task -> new Thread(task, "offpay-wallet"));
   private @Nullable PhoneDirectory directory;
-  private volatile @Nullable PhoneSession session;
-  private volatile PhoneSession.@Nullable Observer observer;
+  private volatile @Nullable AppSession session;
+  private volatile AppSession.@Nullable Observer observer;
 
   public static OffpayApplication from(Context context) {
     return (OffpayApplication) context.getApplicationContext();
@@ -33,19 +33,19 @@ public final class OffpayApplication extends Application {
   }
 
   /** Opens the wallet, if it is enrolled. The first call reads the disk. */
-  public synchronized Optional<PhoneSession> openSession() throws IOException {
+  public synchronized Optional<AppSession> openSession() throws IOException {
     if (session == null) {
       session =
           openDirectory()
               .findPhone()
-              .map(phone -> new PhoneSession(this, phone, () -> observer))
+              .map(phone -> new AppSession(this, phone, () -> observer))
               .orElse(null);
     }
     return Optional.ofNullable(session);
   }
 
   /** Returns the session if it is open, without blocking. */
-  public Optional<PhoneSession> findSession() {
+  public Optional<AppSession> findSession() {
     return Optional.ofNullable(session);
   }
 
@@ -55,7 +55,7 @@ public final class OffpayApplication extends Application {
     openDirectory().enrolPhone(link);
   }
 
-  public void setObserver(PhoneSession.@Nullable Observer newObserver) {
+  public void setObserver(AppSession.@Nullable Observer newObserver) {
     observer = newObserver;
   }
 
@@ -86,7 +86,7 @@ public final class OffpayApplication extends Application {
   }
 
   private void closeSession() {
-    PhoneSession closed = session;
+    AppSession closed = session;
     session = null;
     if (closed != null) {
       closed.close();

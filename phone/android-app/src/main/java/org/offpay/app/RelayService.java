@@ -57,7 +57,7 @@ public final class RelayService extends Service {
 
   private void stopUnlessRelaying() {
     try {
-      if (OffpayApplication.from(this).openSession().filter(PhoneSession::isRelaying).isPresent()) {
+      if (OffpayApplication.from(this).openSession().filter(AppSession::isRelaying).isPresent()) {
         return;
       }
     } catch (IOException | RuntimeException e) {

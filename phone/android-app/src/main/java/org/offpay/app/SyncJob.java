@@ -48,7 +48,7 @@ public final class SyncJob extends JobService {
 
   private static CompletableFuture<Void> startSync(OffpayApplication application) {
     try {
-      PhoneSession session = application.openSession().orElse(null);
+      AppSession session = application.openSession().orElse(null);
       if (session != null) {
         // The job has a network, which a background app may not have been told about.
         session.sync.setNetworkAvailable(true);

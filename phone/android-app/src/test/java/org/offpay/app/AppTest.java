@@ -60,7 +60,7 @@ public abstract class AppTest {
   final OffpayApplication application = (OffpayApplication) RuntimeEnvironment.getApplication();
   final SimulatedKeystore keystore = new SimulatedKeystore();
   final SimulatedBluetooth bluetooth = new SimulatedBluetooth();
-  TestBank bank;
+  ClusterBank bank;
   AppDriver app;
 
   private final List<OtherPhone> otherPhones = new ArrayList<>();
@@ -68,7 +68,7 @@ public abstract class AppTest {
 
   @Before
   public void preparePhone() throws IOException {
-    bank = TestBank.getInstance();
+    bank = ClusterBank.getInstance();
     tunnel = bank.startTunnel(0);
     Security.addProvider(keystore);
     shadowOf(application.getSystemService(KeyguardManager.class)).setIsDeviceSecure(true);
@@ -126,7 +126,7 @@ public abstract class AppTest {
     }
   }
 
-  PhoneSession getSession() {
+  AppSession getSession() {
     return application.findSession().orElseThrow();
   }
 
@@ -135,7 +135,14 @@ public abstract class AppTest {
   }
 
   OtherPhone createOtherPhone(String name, long loadedAmount) throws IOException {
-    OtherPhone phone = new OtherPhone(temporaryDirectory.newFolder().toPath(), name, loadedAmount);
+    OtherPhone phone =
+        OtherPhone.enrol(temporaryDirectory.newFolder().toPath(), name, loadedAmount);
+    otherPhones.add(phone);
+    return phone;
+  }
+
+  OtherPhone createClone(OtherPhone original) throws IOException {
+    OtherPhone phone = original.copyTo(temporaryDirectory.newFolder().toPath());
     otherPhones.add(phone);
     return phone;
   }

@@ -42,6 +42,24 @@ public class MoneyTest extends AppTest {
   }
 
   @Test
+  public void keepLoaded_spentWithoutSignal_isRestoredAsFarAsTheBalanceReaches()
+      throws IOException {
+    startApp("Maya", 40_00);
+    OtherPhone seller = createOtherPhone("Rosa", 0);
+    app.tapLabel("Load money").tapLabel("Keep loaded").checkScreen("keep-loaded");
+    app.tapLabel("Choose an amount").typeAmount("30").tapLabel("Keep loaded");
+    app.expectTexts("To spend without signal | €30.00").checkScreen("money-kept").goBack();
+
+    loseSignal();
+    app.tapLabel("Pay").scanMessage(seller.wallet.requestPayment(15_00)).tapLabel("Pay €15.00");
+    app.tapLabel("Done").expectTexts("€15.00");
+    regainSignal();
+
+    app.expectTexts("€25.00", "Could not keep €30.00").checkScreen("home-short");
+    assertThat(readBalance(getSession().phone)).isZero();
+  }
+
+  @Test
   public void syncJob_processWasEnded_settlesWithoutAScreen() throws IOException {
     startApp("Rosa", 0);
     OtherPhone buyer = createOtherPhone("Maya", 10_00);

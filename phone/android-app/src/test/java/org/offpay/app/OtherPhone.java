@@ -2,8 +2,10 @@ package org.offpay.app;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -39,25 +41,44 @@ final class OtherPhone implements Closeable {
   final BlockingQueue<SaleResult> saleResults = new LinkedBlockingQueue<>();
   final BlockingQueue<String> comparisonCodes = new LinkedBlockingQueue<>();
 
+  private final Path path;
+  private final SigningKey key;
   private final PhoneDirectory directory;
   private final RadioThread thread = new RadioThread(RuntimeException::printStackTrace);
   private BleAdapter adapter;
   private Radio radio;
 
-  OtherPhone(Path path, String name, long loadedAmount) throws IOException {
-    TestBank bank = TestBank.getInstance();
-    SigningKey key =
-        PortableCryptoProvider.INSTANCE.importP256Key(SecretBytes.generate(new SecureRandom()));
-    directory = new PhoneDirectory(path, alias -> key, bank.gateways.publicTls());
-    directory.enrolPhone(
-        new EnrolmentLink(
-            bank.gateways.listPublicUris().get(0),
-            bank.createCode(bank.registerWallet(name, loadedAmount))));
+  private OtherPhone(Path path, SigningKey key, PhoneDirectory directory) throws IOException {
+    this.path = path;
+    this.key = key;
+    this.directory = directory;
     phone = directory.findPhone().orElseThrow();
     wallet = phone.getWallet();
+  }
+
+  static OtherPhone enrol(Path path, String name, long loadedAmount) throws IOException {
+    ClusterBank bank = ClusterBank.getInstance();
+    SigningKey key =
+        PortableCryptoProvider.INSTANCE.importP256Key(SecretBytes.generate(new SecureRandom()));
+    PhoneDirectory directory = openDirectory(path, key);
+    String code = bank.createCode(bank.registerWallet(name, loadedAmount));
+    directory.enrolPhone(new EnrolmentLink(bank.gateways.listPublicUris().get(0), code));
+    OtherPhone enrolled = new OtherPhone(path, key, directory);
     if (loadedAmount > 0) {
-      phone.getOnlineWallet().loadAllowance(AllowanceRequest.of(loadedAmount));
+      enrolled.phone.getOnlineWallet().loadAllowance(AllowanceRequest.of(loadedAmount));
     }
+    return enrolled;
+  }
+
+  OtherPhone copyTo(Path target) throws IOException {
+    for (String name : List.of("wallet.log", "settings.properties")) {
+      Files.copy(path.resolve(name), target.resolve(name));
+    }
+    return new OtherPhone(target, key, openDirectory(target, key));
+  }
+
+  private static PhoneDirectory openDirectory(Path path, SigningKey key) throws IOException {
+    return new PhoneDirectory(path, alias -> key, ClusterBank.getInstance().gateways.publicTls());
   }
 
   Radio getRadio() {

@@ -119,6 +119,23 @@ public class SellingTest extends AppTest {
   }
 
   @Test
+  public void sell_bankRejectsADoubleSpend_turnsRedAndTellsTheSeller() throws IOException {
+    OtherPhone clone = createClone(buyer);
+    OtherPhone neighbor = createOtherPhone("Ben", 0);
+    clone.wallet.payRequest(neighbor.wallet.requestPayment(1_00));
+    clone.phone.synchronize();
+    awaitResult(buyer.startPurchase(showRequest("2")));
+    app.expectTexts("Accepted");
+
+    regainSignal();
+
+    app.expectTexts("Not paid", "same money twice").goBack();
+    app.expectTexts("rejected sales of €2.00", "Sold today | €0.00").tapLabel("The bank rejected");
+    app.expectTexts("Rejected").checkScreen("rejected").goBack().expectTexts("Sold today");
+    assertThat(app.readScreen()).doesNotContain("rejected");
+  }
+
+  @Test
   public void sell_buyerWithoutACamera_showsHerNumber() throws IOException {
     showRequest("2");
     app.tapLabel("No camera").expectTexts("Ask the customer");

@@ -154,7 +154,8 @@ public final class OffpayPhone {
             carrier.decidedPayments,
             result.resumedWrite(),
             result.refundRefusals(),
-            result.deviceDeclines());
+            result.deviceDeclines(),
+            result.balance());
       } catch (IOException | ApiException e) {
         backoff.recordFailure(e);
         throw e;

@@ -14,12 +14,23 @@ record LoadRequest(AllowanceRequest terms, @Nullable String reference) {
   /** Marks a load that no caller repeats. {@link Requests#checkReference} refuses it from one. */
   private static final String TOP_UP_REFERENCE = "\ufffd";
 
+  /** Marks a top-up whose ceiling includes the remainders that it replaces. */
+  private static final String RENEWAL_REFERENCE = TOP_UP_REFERENCE + "renewal";
+
+  static LoadRequest ofRenewal(AllowanceRequest terms) {
+    return new LoadRequest(terms, RENEWAL_REFERENCE);
+  }
+
   static LoadRequest ofTopUp(AllowanceRequest terms) {
     return new LoadRequest(terms, TOP_UP_REFERENCE);
   }
 
   boolean isTopUp() {
-    return TOP_UP_REFERENCE.equals(reference);
+    return TOP_UP_REFERENCE.equals(reference) || isRenewal();
+  }
+
+  boolean isRenewal() {
+    return RENEWAL_REFERENCE.equals(reference);
   }
 
   boolean isSameLoad(LoadRequest other) {

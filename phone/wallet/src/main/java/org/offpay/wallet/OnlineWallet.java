@@ -197,7 +197,8 @@ public final class OnlineWallet {
 
   /**
    * Returns to the balance all that this phone has loaded and not signed, and returns the payments
-   * that did so. {@link Wallet#getSummary} shows what could not be unloaded.
+   * that did so. {@link Wallet#getSummary} shows what could not be unloaded. It ends {@link
+   * Wallet#setKeptAmount}.
    */
   public List<PaymentRecord> unloadAllowances() throws IOException {
     // First, because a resumed load signs unloads, and a revocation reopens settled ones.
@@ -210,6 +211,7 @@ public final class OnlineWallet {
         new RestoreGuard(device)
             .runSigningTransaction(
                 rows -> new Unloader(device, rows).unloadAllowances(id -> true)));
+    wallet.setKeptAmount(0);
     uploader.completeUnloads();
     return unloads.stream().map(this::readAgain).collect(toList());
   }
@@ -300,6 +302,7 @@ public final class OnlineWallet {
       }
       writes.storeTopUp(wallet.getId(), topUp);
     }
+    boolean hasKeptLoad = tryStoreKeptLoad();
     BankWrite load = writes.findSendableTopUp().orElse(null);
     List<PaymentRecord> changed = new ArrayList<>();
     Exchange exchange = exchangeEverything(carrier, load, changed);
@@ -326,6 +329,10 @@ public final class OnlineWallet {
         && resumedWrite != SyncResult.ResumedWrite.POSTPONED) {
       // A load may have signed unloads, and a copy of this wallet may have used its allowance.
       exchangeEverything(carrier, null, changed).last().requireAnswer();
+    }
+    if (hasKeptLoad) {
+      boolean isRefused = resumedWrite == SyncResult.ResumedWrite.REFUSED;
+      device.updateStore(rows -> new KeptAmount(device, rows).recordAttempt(isRefused));
     }
     Balance balance = exchange.first().findBalance();
     if (balance != null) {
@@ -395,6 +402,22 @@ public final class OnlineWallet {
   /** Reads a page of the bank's statement, oldest first. A null {@code cursor} is its start. */
   public StatementPage getStatement(@Nullable Cursor cursor, int limit) throws IOException {
     return client.execute(calls -> calls.getStatement(cursor, limit));
+  }
+
+  /** It reads the balance first, so that a wallet without funds sends no load. */
+  private boolean tryStoreKeptLoad() {
+    if (!device.store().runTransaction(rows -> new KeptAmount(device, rows).isLoadDue())) {
+      return false;
+    }
+    try {
+      if (!device.store().runTransaction(Schema.BANK_INFO::find).isPresent()) {
+        refreshBankInfo();
+      }
+      return writes.storeKeptLoad(getBalance(Consistency.AVAILABLE));
+    } catch (IOException | ApiException ignored) {
+      // The packets may still get through, and the next synchronization loads.
+      return false;
+    }
   }
 
   private void uploadUnloads() {

@@ -150,6 +150,9 @@ final class Schema {
   static final Cell<GatewayList> GATEWAY_LIST =
       new Cell<>(125, Schema::encodeJson, reader -> readJson(reader, GatewayList.class));
 
+  static final Cell<Long> KEPT_AMOUNT = createLongCell(120);
+  static final Cell<Long> KEPT_RETRY_MILLIS = createLongCell(121);
+
   // Only PaymentHistory writes the tables below.
   static final WalletTable<PaymentId, PaymentRecord> PAYMENTS =
       new WalletTable<>(32, PaymentId::toBytes, PaymentRecord::encode, PaymentRecord::readFrom);

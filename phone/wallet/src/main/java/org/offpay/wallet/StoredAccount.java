@@ -220,6 +220,7 @@ record StoredAccount(Device device, StoreTransaction rows) {
     if (previous.equals(currency)) {
       return;
     }
+    Schema.KEPT_AMOUNT.delete(rows);
     Requests requests = new Requests(device, rows);
     requests.findOpenRequestId().ifPresent(requests::cancelRequest);
     long payerLimit = Payee.getPayerLimit(rows);

@@ -56,6 +56,17 @@ record Unloader(Device device, StoreTransaction rows) {
 
   /** Returns the load that replaces a merge which the bank has refused to fund. */
   BankWrite.IssueAllowance planLoadAfterUnloading(LoadRequest load, Balance funds) {
+    if (load.isRenewal()) {
+      long missingAmount = load.terms().ceiling() - computeAvailableAmount(funds);
+      long unloadableAmount =
+          listUnloadable().stream().mapToLong(AllowanceRecord::getRemainingAmount).sum();
+      if (Boolean.TRUE.equals(funds.mayUnload())
+          && missingAmount > 0
+          && missingAmount <= unloadableAmount) {
+        unloadAllowances(id -> true);
+      }
+      return planPlainLoad(load);
+    }
     BankWrite.IssueAllowance merge = planLoad(load, funds);
     if (merge.terms().ceiling() <= computeAvailableAmount(funds)) {
       // The refusal had another cause, which unloading would not remove.
@@ -104,12 +115,12 @@ record Unloader(Device device, StoreTransaction rows) {
     return load.terms().ceiling() - load.request().terms().ceiling() - unloadedAmount;
   }
 
-  private BankWrite.IssueAllowance planPlainLoad(LoadRequest load) {
+  BankWrite.IssueAllowance planPlainLoad(LoadRequest load) {
     return new BankWrite.IssueAllowance(
         load, createTerms(load.terms(), load.terms().ceiling(), getLimits()), List.of(), 0);
   }
 
-  private long computeAvailableAmount(Balance funds) {
+  long computeAvailableAmount(Balance funds) {
     Long maxEscrow = getLimits().maxEscrow();
     return maxEscrow == null
         ? funds.balance()
@@ -134,7 +145,7 @@ record Unloader(Device device, StoreTransaction rows) {
         ceiling, serialCount, request.lifetimeMillis(), request.graceMillis(), request.payerKey());
   }
 
-  private List<AllowanceRecord> listUnloadable() {
+  List<AllowanceRecord> listUnloadable() {
     long nowMillis = estimateTimeMillis();
     return Schema.ALLOWANCES
         .scanAll(rows)

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.offpay.api.Currency;
+import org.offpay.api.Validation;
 import org.offpay.api.wallet.BankInfo;
 import org.offpay.api.wallet.WalletDevice;
 import org.offpay.protocol.DenyList;
@@ -187,6 +188,29 @@ public final class Wallet {
   public void setPayerLimit(long amount) {
     Protocol.requireRange("payer limit", amount, 0, NO_PAYER_LIMIT);
     device.updateStore(rows -> Schema.PAYER_LIMIT.put(rows, amount));
+  }
+
+  /**
+   * Makes each synchronization keep {@code amount} loaded, and renew it before it expires, so that
+   * an outage finds money on the phone. 0 ends that.
+   */
+  public void setKeptAmount(long amount) {
+    Protocol.requireRange("kept amount", amount, 0, Validation.MAX_AMOUNT);
+    if (amount > 0 && findAddedDevice().isPresent()) {
+      throw new WalletException(
+          WalletException.Code.NOT_PERMITTED,
+          "this device may not load money; use the account's primary device");
+    }
+    device.updateStore(rows -> new KeptAmount(device, rows).setAmount(amount));
+  }
+
+  public long getKeptAmount() {
+    return runTransaction(rows -> new KeptAmount(device, rows).getAmount());
+  }
+
+  /** After a synchronization, true means that the bank's balance or rules prevented a load. */
+  public boolean isShortOfKeptAmount() {
+    return runTransaction(rows -> new KeptAmount(device, rows).needsLoad());
   }
 
   /** Returns the payments whose packets await a verdict, by upload deadline. */

@@ -113,6 +113,17 @@ record WriteSender(
                                 new BankClock(device.clock(), rows).getCorrectedMillis())));
   }
 
+  /** Stores the load that the kept amount needs, as a top-up. Returns whether there is one. */
+  boolean storeKeptLoad(Balance funds) {
+    return new RestoreGuard(device)
+        .runSigningTransaction(
+            rows ->
+                new KeptAmount(device, rows)
+                    .planLoad(funds)
+                    .map(load -> storeWrite(rows, load, funds.requestSequence()))
+                    .isPresent());
+  }
+
   /** Returns the unanswered top-up, unless it needs the money of an undecided unload. */
   Optional<BankWrite> findSendableTopUp() {
     return findUnansweredWrite()

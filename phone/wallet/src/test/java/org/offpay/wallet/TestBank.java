@@ -98,6 +98,7 @@ final class TestBank implements AutoCloseable {
   final TestSyncEndpoint sync = new TestSyncEndpoint(this);
   volatile boolean dropsDatagrams;
 
+  volatile long defaultLifetimeMillis = DAY_MILLIS;
   volatile boolean issuesTickets = true;
   volatile @Nullable Long expiryMarginMillis;
   volatile boolean opensTickets = true;
@@ -436,7 +437,7 @@ final class TestBank implements AutoCloseable {
       throw new ApiException(ErrorCode.WALLET_FROZEN, caller.wallet().toString());
     }
     long expiresAtMillis =
-        timeMillis + Objects.requireNonNullElse(request.lifetimeMillis(), DAY_MILLIS);
+        timeMillis + Objects.requireNonNullElse(request.lifetimeMillis(), defaultLifetimeMillis);
     Allowance allowance =
         new Allowance(
             caller.wallet(),

@@ -90,6 +90,20 @@ class WalletCommandTest {
   }
 
   @Test
+  void keep_spentThenSynchronized_isRestoredAsFarAsTheBalanceReaches() throws IOException {
+    Terminal payer = enrolWallet("Payer");
+    Terminal stall = enrolWallet("Stall");
+    assertThat(payer.runCommand("keep", "40")).contains("This phone has 40.00 EUR to spend.");
+    payer.runCommand("pay", "--yes", stall.runCommand("request", "12,5"));
+
+    assertThat(payer.runCommand("sync")).contains("This phone has 40.00 EUR to spend.");
+
+    assertThat(payer.runCommand("keep", "500")).contains("has 87.50 EUR to spend, and awaits");
+    assertThat(payer.runCommand("unload")).contains("Unloaded 87.50 EUR");
+    assertThat(payer.readJson("balance").get("kept_amount").asLong()).isZero();
+  }
+
+  @Test
   void accept_cheaperOrRepeatedReply_exitsWithFailure() throws IOException {
     Terminal payer = enrolWallet("Payer");
     Terminal stall = enrolWallet("Stall");

@@ -29,7 +29,8 @@ final class BalanceCommand extends WalletSubcommand {
       long maxPaymentAmount,
       Totals sent,
       Totals received,
-      List<AllowanceView> allowances) {}
+      List<AllowanceView> allowances,
+      long keptAmount) {}
 
   record AllowanceView(
       String allowanceId,
@@ -66,8 +67,10 @@ final class BalanceCommand extends WalletSubcommand {
             summary.computeMaxPaymentAmount(),
             summary.sent(),
             summary.received(),
-            allowances),
-        formatBalance(wallet.getCurrency(), balance)
+            allowances,
+            wallet.getKeptAmount()),
+        KeepCommand.describeKeptAmount(wallet)
+            + formatBalance(wallet.getCurrency(), balance)
             + formatSummary(wallet.getCurrency(), summary));
   }
 

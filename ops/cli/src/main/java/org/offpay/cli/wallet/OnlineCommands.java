@@ -210,8 +210,12 @@ final class OnlineCommands {
           new WalletText(wallet.getCurrency()).describePayments(decided)
               + (result.resumedWrite() == SyncResult.ResumedWrite.NONE
                   ? ""
-                  : "Interrupted load or refund: " + resumedWrite + "\n")
+                  : (wallet.getKeptAmount() > 0 ? "Automatic or interrupted" : "Interrupted")
+                      + " load or refund: "
+                      + resumedWrite
+                      + "\n")
               + describeDeclines(wallet.getCurrency(), result.deviceDeclines())
+              + KeepCommand.describeKeptAmount(wallet)
               + "Packets uploaded: %d. Own payments pending: %d."
                   .formatted(uploadedCount, pendingCount));
     }

@@ -1,6 +1,12 @@
 package org.offpay.cli.wallet;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.offpay.api.ApiJson;
@@ -72,7 +78,7 @@ final class SellCommand extends RadioSubcommand {
     }
     startSelling(
         radio,
-        currency,
+        wallet,
         price == null ? SaleTerms.forAnyAmount() : SaleTerms.forPrice(currency.parseAmount(price)));
     radio.startRelaying(RelaySchedule.MAINS);
     awaitEvent(new CompletableFuture<>(), durationMillis);
@@ -83,7 +89,7 @@ final class SellCommand extends RadioSubcommand {
         orderReference == null
             ? wallet.requestPayment(minorUnits)
             : wallet.requestPayment(minorUnits, orderReference);
-    SalePrinter printer = startSelling(radio, wallet.getCurrency(), SaleTerms.forRequest(request));
+    SalePrinter printer = startSelling(radio, wallet, SaleTerms.forRequest(request));
     record Request(String requestId, long amount, String message) {}
     String message = PeerText.formatMessage(request);
     output.printEvent(
@@ -96,26 +102,46 @@ final class SellCommand extends RadioSubcommand {
     awaitEvent(printer.departed, DEPARTURE_TIMEOUT_MILLIS);
   }
 
-  private SalePrinter startSelling(Radio radio, Currency currency, SaleTerms terms) {
-    SalePrinter printer = new SalePrinter(currency, terms.amount());
-    radio.startSelling(comparesCodes ? terms.withComparison() : terms, printer);
-    printNotice("Waiting for buyers over Bluetooth.");
+  private SalePrinter startSelling(Radio radio, Wallet wallet, SaleTerms terms) {
+    SalePrinter printer =
+        new SalePrinter(radio, wallet, comparesCodes ? terms.withComparison() : terms);
+    printer.offerTerms();
     return printer;
   }
 
   private final class SalePrinter implements SellerListener {
     final CompletableFuture<Boolean> paid = new CompletableFuture<>();
     final CompletableFuture<Boolean> departed = new CompletableFuture<>();
+    private final BufferedReader input =
+        new BufferedReader(new InputStreamReader(System.in, UTF_8));
+    private final Radio radio;
+    private final Wallet wallet;
     private final Currency currency;
-    private final long saleAmount;
+    private final SaleTerms terms;
 
-    SalePrinter(Currency currency, long saleAmount) {
-      this.currency = currency;
-      this.saleAmount = saleAmount;
+    SalePrinter(Radio radio, Wallet wallet, SaleTerms terms) {
+      this.radio = radio;
+      this.wallet = wallet;
+      this.terms = terms;
+      currency = wallet.getCurrency();
+    }
+
+    void offerTerms() {
+      radio.startSelling(terms, this);
+      printNotice("Waiting for buyers over Bluetooth.");
     }
 
     @Override
     public void onPayment(Acceptance acceptance, SaleResult result) {
+      printSale(acceptance, result);
+      if (result == SaleResult.PAID) {
+        paid.complete(true);
+      } else if (result == SaleResult.OTHER_REQUEST) {
+        askSamePurchase(acceptance);
+      }
+    }
+
+    private void printSale(Acceptance acceptance, SaleResult result) {
       record Sale(String saleResult, String status, String paymentId, long amount) {}
       Payment payment = acceptance.payment();
       output.printEvent(
@@ -124,19 +150,48 @@ final class SellCommand extends RadioSubcommand {
               ApiJson.formatEnum(acceptance.getStatus()),
               payment.computeId().toString(),
               payment.amount()),
-          AcceptCommand.describeSale(currency, acceptance, result, saleAmount));
-      if (result == SaleResult.PAID) {
-        paid.complete(true);
+          AcceptCommand.describeSale(currency, acceptance, result, terms.amount()));
+    }
+
+    /** The sale is not on offer meanwhile, or the buyer could pay it too. */
+    private void askSamePurchase(Acceptance acceptance) {
+      radio.stopSelling();
+      printNotice("Same purchase, whose price you have entered again? [y/N]");
+      // The radio's thread must not wait for the user.
+      CompletableFuture.runAsync(
+              () -> {
+                if (readConfirmation()) {
+                  wallet.cancelRequest(requireNonNull(terms.request()).terms().requestId());
+                  printSale(acceptance, SaleResult.PAID);
+                  departed.complete(true);
+                  paid.complete(true);
+                } else {
+                  offerTerms();
+                }
+              })
+          .exceptionally(
+              failure -> {
+                paid.completeExceptionally(failure);
+                return null;
+              });
+    }
+
+    private boolean readConfirmation() {
+      try {
+        String answer = input.readLine();
+        return answer != null && answer.strip().matches("(?i)y|yes");
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
       }
     }
 
     @Override
-    public void onComparison(String comparisonCode, RequestTerms terms) {
+    public void onComparison(String comparisonCode, RequestTerms offered) {
       record Comparison(String comparisonCode, long amount) {}
       output.printEvent(
-          new Comparison(comparisonCode, terms.amount()),
+          new Comparison(comparisonCode, offered.amount()),
           "Show the buyer: %s, for %s"
-              .formatted(comparisonCode, currency.formatAmount(terms.amount())));
+              .formatted(comparisonCode, currency.formatAmount(offered.amount())));
     }
 
     @Override

@@ -9,7 +9,9 @@ import org.offpay.wallet.PaymentState;
 import org.offpay.wallet.Wallet;
 import picocli.CommandLine.Command;
 
-@Command(name = "unload", description = "Return the unspent money on this phone to the balance.")
+@Command(
+    name = "unload",
+    description = "Return the unspent money on this phone to the balance, and end 'keep'.")
 final class UnloadCommand extends WalletSubcommand {
   record Result(long unloadedAmount, long remainingAmount, List<PaymentOutput> payments) {}
 

@@ -10,6 +10,7 @@ import picocli.CommandLine.Command;
       EnrolCommand.class,
       GatewaysCommand.class,
       OnlineCommands.Load.class,
+      KeepCommand.class,
       UnloadCommand.class,
       ExchangeCommands.Request.class,
       CancelCommand.class,

@@ -12,7 +12,7 @@ import java.util.function.LongConsumer;
 import org.offpay.api.wallet.Decline;
 import org.offpay.api.wallet.RefundRequest;
 import org.offpay.api.wallet.WalletDevice;
-import org.offpay.app.PhoneSession;
+import org.offpay.app.AppSession;
 import org.offpay.app.R;
 import org.offpay.app.ui.Page;
 import org.offpay.app.ui.Severity;
@@ -51,7 +51,7 @@ record HistoryScreens(MainActivity activity) {
    * Adds the sales that the bank has newly rejected, and the refunds that the owner must approve.
    */
   void addNotices(Page page, WalletSummary summary) {
-    PhoneSession session = activity.getSession();
+    AppSession session = activity.getSession();
     long rejectedAmount = summary.received().rejected();
     long seenAmount = session.preferences.getLong(SEEN_REJECTED_AMOUNT, 0);
     if (rejectedAmount > seenAmount) {

@@ -10,8 +10,8 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import org.offpay.api.ApiException;
+import org.offpay.app.AppSession;
 import org.offpay.app.KeystoreKeys;
-import org.offpay.app.PhoneSession;
 import org.offpay.app.R;
 import org.offpay.app.bluetooth.BleAdapter;
 import org.offpay.app.ui.Page;
@@ -40,6 +40,7 @@ record HomeScreens(MainActivity activity) {
         new Page(activity, DisplayNames.sanitize(wallet.getCertificate().displayName()), null);
     addSyncNotice(page);
     activity.history.addNotices(page, summary);
+    activity.money.addShortageNotice(page, activity.money::showMoney);
     addBluetoothNotice(page);
     page.addFigure(
         activity.getString(R.string.sold_today),
@@ -139,7 +140,7 @@ record HomeScreens(MainActivity activity) {
   }
 
   private void showMore() {
-    PhoneSession session = activity.getSession();
+    AppSession session = activity.getSession();
     Runnable toggleRelaying =
         () -> {
           session.setRelaying(!session.isRelaying());

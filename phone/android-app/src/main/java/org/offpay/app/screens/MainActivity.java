@@ -14,6 +14,8 @@ import android.view.MotionEvent;
 import android.view.WindowManager;
 import android.widget.FrameLayout;
 import android.widget.Toast;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -22,9 +24,9 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.offpay.app.AppSession;
 import org.offpay.app.KeystoreKeys;
 import org.offpay.app.OffpayApplication;
-import org.offpay.app.PhoneSession;
 import org.offpay.app.R;
 import org.offpay.app.RelayService;
 import org.offpay.app.ui.Keypad;
@@ -33,7 +35,7 @@ import org.offpay.app.ui.Severity;
 import org.offpay.wallet.Wallet;
 
 /** The one activity. It shows a page at a time, and runs the pages' tasks off the main thread. */
-public final class MainActivity extends Activity implements PhoneSession.Observer {
+public final class MainActivity extends Activity implements AppSession.Observer {
   /** A tap this soon after a page has appeared was aimed at the previous one. */
   static final long TAP_SHIELD_MILLIS = 400;
 
@@ -148,7 +150,7 @@ public final class MainActivity extends Activity implements PhoneSession.Observe
   }
 
   /** Only the enrolment's pages are shown without a session. */
-  PhoneSession getSession() {
+  AppSession getSession() {
     return getOffpay().findSession().get();
   }
 
@@ -244,7 +246,7 @@ public final class MainActivity extends Activity implements PhoneSession.Observe
         createPage(R.string.app_name, home::showHome)
             .addOutcome(Severity.PENDING, getString(R.string.asking_bank), "", "");
     showPage(waiting);
-    PhoneSession session = getSession();
+    AppSession session = getSession();
     submitTask(
         session.sync.getExecutor(),
         task,
@@ -307,7 +309,14 @@ public final class MainActivity extends Activity implements PhoneSession.Observe
   void openWallet(Intent intent) {
     CharSequence sharedText = intent.getCharSequenceExtra(Intent.EXTRA_TEXT);
     runTask(
-        getOffpay()::openSession,
+        () -> {
+          try {
+            return getOffpay().openSession();
+          } catch (IOException e) {
+            // The pages take any other IOException for a failure of the network.
+            throw new UncheckedIOException(e);
+          }
+        },
         session -> {
           resumeSession();
           home.showHome();

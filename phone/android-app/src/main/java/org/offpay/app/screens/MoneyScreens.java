@@ -1,11 +1,14 @@
 package org.offpay.app.screens;
 
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import org.offpay.api.wallet.AllowanceRequest;
 import org.offpay.api.wallet.Balance;
 import org.offpay.api.wallet.Consistency;
+import org.offpay.app.AppSession;
 import org.offpay.app.R;
 import org.offpay.app.ui.Page;
+import org.offpay.app.ui.Severity;
 import org.offpay.wallet.AllowanceRecord;
 import org.offpay.wallet.OnlineWallet;
 import org.offpay.wallet.PaymentState;
@@ -35,10 +38,59 @@ record MoneyScreens(MainActivity activity) {
     if (unusableAmount > 0) {
       page.addText(activity.getString(R.string.unusable_money, formatAmount(unusableAmount)));
     }
+    long keptAmount = activity.getWallet().getKeptAmount();
+    page.addEntry(
+        activity.getString(R.string.keep_loaded),
+        keptAmount == 0 ? activity.getString(R.string.off) : formatAmount(keptAmount),
+        this::showKeptAmount);
+    addShortageNotice(page, null);
     page.addButtons(
         new Page.Action(R.string.bank_balance, this::readBalance),
         new Page.Action(R.string.unload, this::confirmUnload));
     activity.showPage(page.addMainButton(R.string.load_money, this::askLoadAmount));
+  }
+
+  /** Says when even a synchronization has not restored the kept amount. */
+  void addShortageNotice(Page page, @Nullable Runnable action) {
+    if (activity.getSession().isShortOfKeptAmount()) {
+      page.addNotice(
+          Severity.WARNING,
+          activity.getString(
+              R.string.keep_short, formatAmount(activity.getWallet().getKeptAmount())),
+          action);
+    }
+  }
+
+  private void showKeptAmount() {
+    Page page =
+        activity
+            .createPage(R.string.keep_loaded, this::showMoney)
+            .addHeading(activity.getString(R.string.keep_heading))
+            .addText(activity.getString(R.string.keep_text));
+    if (activity.getWallet().getKeptAmount() > 0) {
+      page.addButtons(new Page.Action(R.string.turn_off, () -> setKeptAmount(0)));
+    }
+    activity.showPage(
+        page.addMainButton(
+            R.string.choose_amount,
+            () ->
+                activity.askAmount(
+                    R.string.keep_loaded,
+                    activity.getString(R.string.keep_hint),
+                    R.string.keep_loaded,
+                    this::showKeptAmount,
+                    this::setKeptAmount)));
+  }
+
+  private void setKeptAmount(long amount) {
+    AppSession session = activity.getSession();
+    activity.runTask(
+        () -> {
+          session.phone.getWallet().setKeptAmount(amount);
+          return session.sync.requestSync();
+        },
+        ignored -> showMoney(),
+        this::showMoney);
   }
 
   private void askLoadAmount() {

@@ -8,7 +8,7 @@ import android.hardware.Camera;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import org.offpay.app.PhoneSession;
+import org.offpay.app.AppSession;
 import org.offpay.app.R;
 import org.offpay.app.ui.Page;
 import org.offpay.app.ui.ScannerView;
@@ -92,7 +92,7 @@ record ScanScreen(MainActivity activity) {
       activity.sell.acceptReply(reply, fallback);
     } else {
       // The camera stays on for the bundle's other codes.
-      PhoneSession session = activity.getSession();
+      AppSession session = activity.getSession();
       activity.runTask(
           () ->
               session

@@ -92,10 +92,15 @@ final class SellScreens implements SellerListener {
 
   void acceptReply(PaymentReply reply, Runnable fallback) {
     OffpayPhone phone = activity.getSession().phone;
+    boolean hasSale = openSale != null;
     activity.runTask(
         () -> phone.acceptPayment(reply),
-        acceptance ->
-            acceptPayment(acceptance, acceptance.evaluateSale(acceptance.payment().amount())),
+        acceptance -> {
+          // The radio may have delivered the same reply since the camera saw it.
+          if (!hasSale || !repeatsLatestSale(acceptance)) {
+            acceptPayment(acceptance, acceptance.evaluateSale(acceptance.payment().amount()));
+          }
+        },
         fallback);
   }
 
@@ -104,11 +109,7 @@ final class SellScreens implements SellerListener {
     activity.mainExecutor.execute(
         () -> {
           // A buyer who has missed the acknowledgement repeats her reply, unseen by both users.
-          boolean isEcho =
-              outcome == SaleResult.REPEATED_REPLY
-                  && openSale == null
-                  && acceptance.payment().equals(latestPaidPayment);
-          if (!isEcho && activity.getOffpay().findSession().isPresent()) {
+          if (!repeatsLatestSale(acceptance) && activity.getOffpay().findSession().isPresent()) {
             acceptPayment(acceptance, outcome);
           }
         });
@@ -131,6 +132,13 @@ final class SellScreens implements SellerListener {
             activity.refreshPage();
           }
         });
+  }
+
+  /**
+   * Returns whether the seller has just seen this payment accepted, and has begun no other sale.
+   */
+  private boolean repeatsLatestSale(Acceptance acceptance) {
+    return openSale == null && terms == null && acceptance.payment().equals(latestPaidPayment);
   }
 
   private void openRequest(PaymentRequest request) {

@@ -17,6 +17,20 @@ class WebWalletMerchantTest {
   @RegisterExtension final Phones phones = new Phones(cluster.test, browser);
 
   @Test
+  void keepLoaded_afterAPayment_topsThePhoneUp() throws IOException {
+    WalletTab customer = phones.enrolPayer("Prepared customer");
+    WalletTab seller = phones.enrolWallet("Tea seller", 0);
+    customer.tapButtons("Wallet", "Keep loaded: off", "6", "0");
+    customer.saveScreenshot("keep-loaded");
+    customer.tapButtons("Keep this loaded", "Back");
+    customer.assertShows("Ready to spend €60.00");
+
+    seller.submitCode(customer.payRequest(seller.createRequest("9"), "€9.00"), "Accepted");
+
+    customer.assertShows("Ready to spend €60.00");
+  }
+
+  @Test
   void decline_scannedOrNot_costsTheCustomerNothing() throws IOException {
     WalletTab customer = phones.enrolPayer("Declined customer");
     WalletTab seller = phones.enrolWallet("Careful seller", 0);

@@ -16,13 +16,13 @@ import org.offpay.localcluster.network.TlsTunnel;
 import org.offpay.protocol.WalletId;
 
 /** A real cluster, which all tests of the process share and which ends with it. */
-final class TestBank {
-  private static TestBank instance;
+final class ClusterBank {
+  private static ClusterBank instance;
 
   final GatewayClients gateways;
   final ApiClient bankApi;
 
-  private TestBank() throws IOException {
+  private ClusterBank() throws IOException {
     LocalCluster cluster = LocalCluster.start(new LocalClusterOptions(1, 1).withMaxCpuCount(2));
     gateways = GatewayClients.load(cluster.getDirectory().configFile());
     bankApi = gateways.createBankClient().withRetryTimeout(Duration.ofMinutes(1));
@@ -38,9 +38,9 @@ final class TestBank {
                 }));
   }
 
-  static synchronized TestBank getInstance() throws IOException {
+  static synchronized ClusterBank getInstance() throws IOException {
     if (instance == null) {
-      instance = new TestBank();
+      instance = new ClusterBank();
     }
     return instance;
   }

@@ -17,7 +17,7 @@ import org.offpay.sdk.SyncLoop;
 import org.offpay.wallet.SyncResult;
 
 /** An enrolled phone, connected to Android's radio and network. Thread-safe. */
-public final class PhoneSession {
+public final class AppSession {
   private static final String RELAYING_PREFERENCE = "relaying";
 
   public final OffpayPhone phone;
@@ -32,6 +32,7 @@ public final class PhoneSession {
   private final ConnectivityManager connectivity;
   private final NetworkObserver networkObserver = new NetworkObserver();
   private volatile boolean hasNetwork;
+  private volatile boolean wasShortOfKeptAmount;
   private volatile SyncLoop.@Nullable Outcome latestOutcome;
   private volatile @Nullable SyncResult latestResult;
 
@@ -42,7 +43,7 @@ public final class PhoneSession {
     void onRadioFailure(RuntimeException failure);
   }
 
-  PhoneSession(Context context, OffpayPhone phone, Supplier<@Nullable Observer> observer) {
+  AppSession(Context context, OffpayPhone phone, Supplier<@Nullable Observer> observer) {
     this.context = context;
     this.phone = phone;
     this.observer = observer;
@@ -79,6 +80,11 @@ public final class PhoneSession {
     return hasNetwork && outcome != null && outcome.result() != null;
   }
 
+  /** Returns whether the latest synchronization left the phone short, and it still is. */
+  public boolean isShortOfKeptAmount() {
+    return wasShortOfKeptAmount && phone.getWallet().isShortOfKeptAmount();
+  }
+
   public Optional<Exception> findSyncFailure() {
     return Optional.ofNullable(latestOutcome).map(SyncLoop.Outcome::failure);
   }
@@ -105,6 +111,7 @@ public final class PhoneSession {
     latestOutcome = outcome;
     if (outcome.result() != null) {
       latestResult = outcome.result();
+      wasShortOfKeptAmount = phone.getWallet().isShortOfKeptAmount();
     } else {
       Log.i(OffpayApplication.LOG_TAG, "synchronization failed", outcome.failure());
     }

@@ -1,0 +1,167 @@
+package org.offpay.wallet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.offpay.wallet.TestBank.DAY_MILLIS;
+import static org.offpay.wallet.TestBank.INITIAL_BALANCE;
+
+import java.io.IOException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.offpay.wallet.store.MemoryWalletStore;
+
+class KeptAmountTest {
+  private final TestBank bank = new TestBank();
+  private final TestPhone buyer =
+      TestPhone.createWithCounter(bank, "Buyer", new MemoryWalletStore());
+  private final TestPhone seller = new TestPhone(bank, "Seller");
+
+  @BeforeEach
+  void useTheAdvertisedLifetime() {
+    bank.defaultLifetimeMillis = 7 * DAY_MILLIS;
+  }
+
+  @AfterEach
+  void stopBank() {
+    bank.close();
+  }
+
+  @Test
+  void synchronize_aTenthIsSpent_restoresTheAmountInOneAllowance() throws IOException {
+    keepAmount(buyer, 1_000);
+    buyer.payAmount(seller, 99);
+    buyer.online.synchronize();
+    assertFunds(buyer, 901, 1_000);
+
+    buyer.payAmount(seller, 1);
+    buyer.online.synchronize();
+
+    assertFunds(buyer, 1_000, 1_100);
+    assertThat(buyer.wallet.getSummary().computeMaxPaymentAmount()).isEqualTo(1_000);
+    assertThat(buyer.online.synchronize().resumedWrite()).isEqualTo(SyncResult.ResumedWrite.NONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1_000, INITIAL_BALANCE})
+  void synchronize_dailyForAMonth_alwaysLeavesThreeDaysAndMovesNoMoney(long amount)
+      throws IOException {
+    keepAmount(buyer, amount);
+
+    for (int day = 0; day < 30; day++) {
+      bank.advanceTime(DAY_MILLIS);
+      buyer.online.synchronize();
+      assertFunds(buyer, amount, amount);
+      assertThat(buyer.wallet.getSummary().allowances())
+          .filteredOn(record -> record.getRemainingAmount() > 0)
+          .allMatch(record -> record.isUsableAt(bank.timeMillis + 3 * DAY_MILLIS));
+    }
+  }
+
+  @Test
+  void synchronize_allMoneyHasExpiredOnThePhone_loadsItAgain() throws IOException {
+    keepAmount(buyer, INITIAL_BALANCE);
+    bank.advanceTime(8 * DAY_MILLIS);
+
+    buyer.online.synchronize();
+
+    assertFunds(buyer, INITIAL_BALANCE, INITIAL_BALANCE);
+  }
+
+  @Test
+  void synchronize_balanceCannotFundAMerge_addsWhatItHasAndUnloadsNothing() throws IOException {
+    keepAmount(buyer, INITIAL_BALANCE - 100);
+    buyer.wallet.setKeptAmount(INITIAL_BALANCE * 2);
+
+    buyer.online.synchronize();
+
+    assertFunds(buyer, INITIAL_BALANCE, INITIAL_BALANCE);
+    assertThat(buyer.wallet.listPayments(Long.MAX_VALUE, 1)).isEmpty();
+    assertThat(buyer.wallet.isShortOfKeptAmount()).isTrue();
+    assertThat(buyer.online.synchronize().resumedWrite()).isEqualTo(SyncResult.ResumedWrite.NONE);
+  }
+
+  @Test
+  void synchronize_answerIsLost_keepsTheOldMoneySpendableAndLoadsOnce() throws IOException {
+    keepAmount(buyer, 1_000);
+    buyer.payAmount(seller, 500);
+    bank.setDropsAnswers(true);
+    assertThatThrownBy(buyer.online::synchronize).isInstanceOf(IOException.class);
+    assertThat(buyer.wallet.getSummary().computeSpendableAmount()).isEqualTo(500);
+    bank.setDropsAnswers(false);
+
+    buyer.online.synchronize();
+
+    assertFunds(buyer, 1_000, 1_500);
+  }
+
+  @Test
+  void synchronize_userHasLoadedMore_renewsAllOfIt() throws IOException {
+    keepAmount(buyer, 1_000);
+    buyer.loadAmount(3_000);
+    bank.advanceTime(4 * DAY_MILLIS);
+
+    assertThat(buyer.online.synchronize().resumedWrite())
+        .isEqualTo(SyncResult.ResumedWrite.COMPLETED);
+
+    assertFunds(buyer, 4_000, 4_000);
+  }
+
+  @Test
+  void synchronize_walletIsFrozen_keepsTheMoneyAndTriesAgainAfter15Minutes() throws IOException {
+    keepAmount(buyer, 1_000);
+    bank.frozenWallets.add(buyer.wallet.getId());
+    bank.advanceTime(4 * DAY_MILLIS);
+
+    assertThat(buyer.online.synchronize().resumedWrite())
+        .isEqualTo(SyncResult.ResumedWrite.REFUSED);
+
+    assertFunds(buyer, 1_000, 1_000);
+    bank.frozenWallets.clear();
+    assertThat(buyer.online.synchronize().resumedWrite()).isEqualTo(SyncResult.ResumedWrite.NONE);
+    bank.advanceTime(15 * 60_000);
+    assertThat(buyer.online.synchronize().resumedWrite())
+        .isEqualTo(SyncResult.ResumedWrite.COMPLETED);
+  }
+
+  @Test
+  void synchronize_phoneCannotUnload_loadsOnceBesideTheEndingAllowance() throws IOException {
+    keepAmount(seller, 1_000);
+    bank.advanceTime(4 * DAY_MILLIS);
+
+    seller.online.synchronize();
+    seller.online.synchronize();
+
+    assertFunds(seller, 2_000, 2_000);
+  }
+
+  @Test
+  void synchronize_bankIssuesShortAllowances_waitsBeforeTheNextRenewal() throws IOException {
+    bank.defaultLifetimeMillis = DAY_MILLIS;
+    keepAmount(buyer, 1_000);
+
+    assertThat(buyer.online.synchronize().resumedWrite()).isEqualTo(SyncResult.ResumedWrite.NONE);
+  }
+
+  @Test
+  void unloadAllowances_keptAmount_endsIt() throws IOException {
+    keepAmount(buyer, 1_000);
+
+    buyer.online.unloadAllowances();
+    buyer.online.synchronize();
+
+    assertFunds(buyer, 0, 0);
+  }
+
+  private static void keepAmount(TestPhone phone, long amount) throws IOException {
+    phone.wallet.setKeptAmount(amount);
+    phone.online.synchronize();
+  }
+
+  private void assertFunds(TestPhone phone, long expectedSpendable, long expectedDebit) {
+    assertThat(phone.wallet.getSummary().computeSpendableAmount()).isEqualTo(expectedSpendable);
+    assertThat(bank.getBalanceChange(phone.wallet.getId())).isEqualTo(-expectedDebit);
+  }
+}
