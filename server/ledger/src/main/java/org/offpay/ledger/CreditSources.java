@@ -39,8 +39,10 @@ final class CreditSources {
   @Nullable List<Integer> readSources(long wallet, long heldVersion, long currentVersion) {
     Note held = heldVersion <= currentVersion ? findNote(wallet, heldVersion) : null;
     if (currentVersion >= 0) {
-      notesByWallet.putAndMoveToLast(
-          wallet, new Notes(held, new Note(currentVersion, new BitSet())));
+      // A hedged request or another device must not discard the note of the version that it lacks.
+      Notes previous = notesByWallet.get(wallet);
+      Note earlier = held == null && previous != null ? previous.latest() : held;
+      notesByWallet.putAndMoveToLast(wallet, new Notes(earlier, new Note(currentVersion, new BitSet())));
       if (notesByWallet.size() > MAX_WALLET_COUNT) {
         notesByWallet.removeFirst();
       }

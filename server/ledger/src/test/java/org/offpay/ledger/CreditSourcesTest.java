@@ -29,6 +29,15 @@ class CreditSourcesTest {
   }
 
   @Test
+  void readSources_afterALateRequestWithoutAVersion_stillKnowsTheSources() {
+    sources.readSources(WALLET, -1, 0);
+    sources.recordCredit(WALLET, 2);
+    sources.readSources(WALLET, -1, 1);
+
+    assertThat(sources.readSources(WALLET, 0, 1)).containsExactly(2);
+  }
+
+  @Test
   void readSources_walletWasEvictedOrVersionIsFromAnotherLedger_isUnknown() {
     sources.readSources(WALLET, -1, 0);
     assertThat(sources.readSources(WALLET, 9, 1)).isNull();

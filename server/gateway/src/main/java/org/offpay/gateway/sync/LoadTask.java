@@ -33,7 +33,7 @@ record LoadTask(
     SyncLoad load;
     try {
       load = request.findLoad();
-    } catch (MalformedMessageException e) {
+    } catch (IllegalArgumentException e) {
       return null;
     }
     return load == null ? null : start(bank, verifier, load);
