@@ -266,9 +266,10 @@ class LedgerClientTest {
 
   private Object answerQuery(int shard, Query<?> query) {
     if (query instanceof ListPendingCredits list) {
-      int[] indexes =
+      long[] indexes =
           IntStream.range(0, list.wallets().length)
               .filter(index -> list.wallets()[index] == WALLET.value() && shard != emptyShard)
+              .asLongStream()
               .toArray();
       return new ListPendingCredits.Result(
           shard,

@@ -42,7 +42,8 @@ final class CreditSources {
       // A hedged request or another device must not discard the note of the version that it lacks.
       Notes previous = notesByWallet.get(wallet);
       Note earlier = held == null && previous != null ? previous.latest() : held;
-      notesByWallet.putAndMoveToLast(wallet, new Notes(earlier, new Note(currentVersion, new BitSet())));
+      notesByWallet.putAndMoveToLast(
+          wallet, new Notes(earlier, new Note(currentVersion, new BitSet())));
       if (notesByWallet.size() > MAX_WALLET_COUNT) {
         notesByWallet.removeFirst();
       }

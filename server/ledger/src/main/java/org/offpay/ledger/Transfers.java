@@ -2,7 +2,7 @@ package org.offpay.ledger;
 
 import static org.offpay.ledger.RecordTable.PREFETCH_COUNT;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -94,7 +94,7 @@ final class Transfers {
   }
 
   ListPendingCredits.Result listPendingCredits(ListPendingCredits query) {
-    IntArrayList walletIndexes = new IntArrayList();
+    LongArrayList walletIndexes = new LongArrayList();
     List<List<PendingCredits.Credit>> credits = new ArrayList<>();
     for (int index = 0; index < query.wallets().length; index++) {
       long wallet = query.wallets()[index];
@@ -107,7 +107,7 @@ final class Transfers {
     Arrays.setAll(
         oldestSequences, index -> outboxes.get(index).getStatus().acknowledgedSequence() + 1);
     return new ListPendingCredits.Result(
-        shard, oldestSequences, walletIndexes.toIntArray(), credits);
+        shard, oldestSequences, walletIndexes.toLongArray(), credits);
   }
 
   Done raiseShardCount(int shardCount) {

@@ -13,7 +13,6 @@ import org.offpay.banking.BankOperations;
 import org.offpay.banking.SignedRequest;
 import org.offpay.gateway.packets.RequestVerifier;
 import org.offpay.protocol.crypto.SignatureWithHint;
-import org.offpay.protocol.encoding.MalformedMessageException;
 import org.offpay.protocol.request.HttpCall;
 import org.offpay.protocol.request.WalletAuthorization;
 import org.offpay.protocol.sync.SyncLoad;

@@ -101,7 +101,7 @@ record LoopbackNode(WalletKey walletKey) implements ShardHandler {
       return new ListPendingCredits.Result(
           shard,
           new long[0],
-          new int[shard % 2],
+          new long[shard % 2],
           Collections.nCopies(shard % 2, List.of(new PendingCredits.Credit(1, 1))));
     }
     WalletProfile profile =

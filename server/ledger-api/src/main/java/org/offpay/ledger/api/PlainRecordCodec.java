@@ -5,8 +5,12 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
+import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -14,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The fast path of {@link Cbor} for a plain record: one of integers, booleans, bytes, short ASCII
- * text, enums and other plain records. Jackson spends most of its time on such a record in setting
- * up a parser or generator (journal/resident-state.md).
+ * text, enums, arrays of longs, and other plain records and lists of these. Jackson spends most of
+ * its time on such a record in setting up a parser or generator (journal/resident-state.md).
  *
  * <p>It writes exactly Jackson's bytes, and reads only what it writes. For anything else it returns
  * null, so Jackson alone defines the errors, and the reading of older and shorter records.
@@ -25,6 +29,7 @@ final class PlainRecordCodec {
   private static final int NEGATIVE = 0x20;
   private static final int BYTES = 0x40;
   private static final int TEXT = 0x60;
+  private static final int ARRAY = 0x80;
   private static final int MAJOR_TYPE_MASK = 0xE0;
   private static final int ARRAY_START = 0x9F;
   private static final int FALSE = 0xF4;
@@ -55,6 +60,8 @@ final class PlainRecordCodec {
     TEXT,
     ENUM,
     RECORD,
+    LONGS,
+    LIST,
     OTHER
   }
 
@@ -86,8 +93,28 @@ final class PlainRecordCodec {
             .toArray(Method[]::new);
     Method.setAccessible(accessors, true);
     Class<?>[] types = Stream.of(accessors).map(Method::getReturnType).toArray(Class<?>[]::new);
-    components = Stream.of(types).map(CODECS::get).toArray(PlainRecordCodec[]::new);
+    components =
+        Stream.of(accessors)
+            .map(accessor -> findCodec(accessor.getGenericReturnType()))
+            .toArray(PlainRecordCodec[]::new);
     constructor = kind == Kind.RECORD ? findConstructor(type, types) : null;
+  }
+
+  /** Creates the codec of a list, whose only component is that of its elements. */
+  private PlainRecordCodec(PlainRecordCodec element) {
+    kind = element.kind == Kind.OTHER ? Kind.OTHER : Kind.LIST;
+    isNullable = true;
+    constantsByName = Map.of();
+    accessors = new Method[0];
+    components = new PlainRecordCodec[] {element};
+    constructor = null;
+  }
+
+  private static PlainRecordCodec findCodec(Type type) {
+    if (type instanceof ParameterizedType generic && generic.getRawType() == List.class) {
+      return new PlainRecordCodec(findCodec(generic.getActualTypeArguments()[0]));
+    }
+    return CODECS.get(type instanceof Class<?> plain ? plain : Object.class);
   }
 
   static byte @Nullable [] tryEncode(Object value) {
@@ -133,6 +160,18 @@ final class PlainRecordCodec {
         }
         output.writeByte(ARRAY_END);
       }
+      case LONGS -> {
+        output.writeHeader(ARRAY, ((long[]) value).length);
+        for (long element : (long[]) value) {
+          output.writeInteger(element);
+        }
+      }
+      case LIST -> {
+        output.writeHeader(ARRAY, ((List<?>) value).size());
+        for (Object element : (List<?>) value) {
+          components[0].writeValue(element, output);
+        }
+      }
       case OTHER -> throw new NotPlainException();
     }
   }
@@ -162,6 +201,20 @@ final class PlainRecordCodec {
         yield constant;
       }
       case RECORD -> readRecord(header, input);
+      case LONGS -> {
+        long[] elements = new long[input.readLength(header, ARRAY)];
+        for (int index = 0; index < elements.length; index++) {
+          elements[index] = input.readInteger(input.readByte());
+        }
+        yield elements;
+      }
+      case LIST -> {
+        List<@Nullable Object> elements = new ArrayList<>();
+        for (int count = input.readLength(header, ARRAY); count > 0; count--) {
+          elements.add(components[0].readValue(input));
+        }
+        yield elements;
+      }
       case OTHER -> throw new NotPlainException();
     };
   }
@@ -188,6 +241,8 @@ final class PlainRecordCodec {
       return Kind.BOOLEAN;
     } else if (type == byte[].class) {
       return Kind.BYTES;
+    } else if (type == long[].class) {
+      return Kind.LONGS;
     } else if (type == String.class) {
       return Kind.TEXT;
     } else if (type.isEnum() && !hasJacksonAnnotation(type)) {
@@ -200,7 +255,7 @@ final class PlainRecordCodec {
                 .allMatch(
                     component ->
                         component.getType() != type
-                            && CODECS.get(component.getType()).kind != Kind.OTHER);
+                            && findCodec(component.getGenericType()).kind != Kind.OTHER);
     return isPlainRecord ? Kind.RECORD : Kind.OTHER;
   }
 
@@ -275,11 +330,17 @@ final class PlainRecordCodec {
       return header < NEGATIVE ? readArgument(header, UNSIGNED) : ~readArgument(header, NEGATIVE);
     }
 
-    byte[] readBytes(int header, int majorType) throws NotPlainException {
+    /** Each element takes at least one byte, which bounds the length. */
+    int readLength(int header, int majorType) throws NotPlainException {
       long length = readArgument(header, majorType);
       requirePlain(length <= bytes.length - position);
-      position += (int) length;
-      return Arrays.copyOfRange(bytes, position - (int) length, position);
+      return (int) length;
+    }
+
+    byte[] readBytes(int header, int majorType) throws NotPlainException {
+      int length = readLength(header, majorType);
+      position += length;
+      return Arrays.copyOfRange(bytes, position - length, position);
     }
 
     String readText(int header) throws NotPlainException {
@@ -291,7 +352,7 @@ final class PlainRecordCodec {
       return new String(text, ISO_8859_1);
     }
 
-    private void writeHeader(int majorType, long argument) {
+    void writeHeader(int majorType, long argument) {
       reserveBytes(1 + Long.BYTES);
       if (argument < FIRST_LENGTH_CODE) {
         bytes[position++] = (byte) (majorType + argument);

@@ -3,7 +3,10 @@ package org.offpay.ledger.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.offpay.protocol.WalletId;
@@ -20,7 +23,11 @@ class PlainRecordCodecTest {
       byte @Nullable [] bytes,
       String text,
       WalletStatus status,
-      @Nullable WalletId wallet) {}
+      @Nullable WalletId wallet,
+      long[] numbers,
+      @Nullable List<List<WalletId>> walletLists,
+      List<Integer> smallNumbers,
+      List<byte[]> blobs) {}
 
   @Test
   void tryEncode_plainRecord_givesTheBytesOfJacksonAndDecodesThem() {
@@ -76,7 +83,17 @@ class PlainRecordCodecTest {
         random.nextInt(8) == 0 ? null : bytes,
         text,
         random.nextBoolean() ? WalletStatus.ACTIVE : WalletStatus.FROZEN,
-        random.nextBoolean() ? null : new WalletId(generateNumber()));
+        random.nextBoolean() ? null : new WalletId(generateNumber()),
+        LongStream.generate(this::generateNumber)
+            .limit(random.nextInt(1 << random.nextInt(10)))
+            .toArray(),
+        random.nextInt(8) == 0
+            ? null
+            : Collections.nCopies(
+                random.nextInt(3),
+                Collections.nCopies(random.nextInt(30), new WalletId(generateNumber()))),
+        Collections.nCopies(random.nextInt(3), (int) generateNumber()),
+        Collections.nCopies(random.nextInt(2), bytes));
   }
 
   /** Returns a number near a power of two, or near 24, where the length of the encoding changes. */

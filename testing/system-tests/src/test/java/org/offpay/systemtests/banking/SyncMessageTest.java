@@ -221,10 +221,10 @@ class SyncMessageTest {
     StatementPage page = readSales(seller, version, start.toString());
 
     assertThat(page.entries()).extracting(StatementEntry::balanceChange).containsExactly(100L);
-    
+
     assertThat(readSales(seller, -1, start.toString()).nextCursor().getPosition(0))
         .isGreaterThan(start.getPosition(0));
- return page.nextCursor().getPosition(0) == start.getPosition(0);
+    return page.nextCursor().getPosition(0) == start.getPosition(0);
   }
 
   @Test

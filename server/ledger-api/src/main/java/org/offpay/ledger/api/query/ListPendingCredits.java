@@ -27,7 +27,7 @@ public record ListPendingCredits(long[] wallets) implements Query<ListPendingCre
   public record Result(
       int sourceShard,
       long[] oldestSequences,
-      int[] walletIndexes,
+      long[] walletIndexes,
       List<List<PendingCredits.Credit>> credits) {
     /** Returns the answer for {@code wallet}, which the query has at {@code walletIndex}. */
     public PendingCredits getCredits(int walletIndex, WalletId wallet) {
