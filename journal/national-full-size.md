@@ -65,7 +65,7 @@ Cores in use by thread, from samples of 6 to 15 s:
    with every server up. Uploads were repeated 459 million times, and five minutes after the start the spools held 12.8 GB of refused packets. In the second run, phones
    from the moment of the loss were served only when the load ended, 140 s later, so new phones starve old ones.
 3. **Statements.** Sellers are 2% of the phones, but each statement scans all 30 shards. That cost quadrupled after the loss, and exceeded the cryptography. The likely cause is that
-   every repeated synchronization asks again; it was not traced.
+   every repeated synchronization asks again; it was [traced later](phone-cost.md#statements).
 4. **The cost of a phone.** A healthy cluster used 50 cores in its JVMs for 10,000 phones a second, or 125 for the target, before the VMs' network. The aim is 48.
 
 0.7.0 had a p99 of 5.6 s at the same rate and with the same kind of fault, but [on 24 smaller nodes, without statements and with few wallets](national-baseline.md). It has not run this workload,
