@@ -13,6 +13,10 @@ Reading the links, the relays and the replay of copies showed no state that last
 
 **The expired payments have a cause.** The gateway gave up on the paused node after 30 s, and that script resumed it after 27 s. That is [fixed](silent_copy_node_expires_pending.md), so such a stall now only holds expiry.
 
-**A likely cause outside the product.** An independent model saw a paused server of its own end with SIGHUP when the shell that had started it ended. The kernel sends that to an orphaned process group with a stopped member.
+**One cause, reproduced and fixed.** When the shell that started a paused server ends, the kernel sends SIGHUP to the orphaned process group. A gateway of 0.7.0 then exited without a line in its log.
+That gives both symptoms: a gateway that never answers, and a node that keeps its copy file. Servers now ignore SIGHUP (`sighup_ends_server`), so closing a terminal no longer stops one.
 
-**Why it stays open.** The stall itself has no reproduction. Its case repeats random pauses on demand, and saves the logs and thread dumps.
+**Not the cause.** Netty's `epoll_wait` has had bugs in its timeout after a signal, but 36 event loops with timers of 0.2 ms to 2.5 s all resumed after nine pauses of up to 15 s.
+On 0.7.0, 3,345 pauses of up to 20 ms, and four of 15 s during which clients gave up on the gateway, each left it answering within 1 s.
+
+**Why it stays open.** Without the original logs, nothing shows that those servers had received SIGHUP. The case repeats random pauses on demand, and saves the logs and thread dumps.
