@@ -37,3 +37,33 @@ So the row stays under a digest of the reference. The archive is immutable, whic
 
 A sale is offline, so only the seller's phone can refuse it. Withholding the payee certificate would not help, as the phone has one, and a deny list of payees would
 need a change of every payer's phone. The block inverts the version of the wallet's identity, so it needs no field in a datagram, and a phone fetches it like a new name.
+
+## Timing
+
+All figures are rough: a busy machine, and 3 shared cores.
+
+**A top-up's apply,** in CPU time of the apply thread, with one ledger on RocksDB, 300,000 wallets in random order, and the second and third load of each, in three alternating runs:
+
+| Wallets | us |
+|---|---|
+| Without controls | 7.1 to 9.0 |
+| Each with a profile that limits balance, escrow and payment | 7.8 to 8.9 |
+| With a daily limit too: first version, which read its row twice and used Jackson | 35 to 38 |
+| The same with one read and plain bytes | 22 to 25 |
+
+So a daily limit costs about 15 us on each of three replicas, which is some 5% of the servers' CPU for a phone that tops up. The rest is presumably the row's read. Keeping the loads in the resident
+account would remove that, but would widen every account of every bank by 16 bytes.
+
+**Commands,** once each, on a million wallets with one node of 3 shards and one gateway. Each includes 2 to 3 s for the command's start.
+
+| Command | Time |
+|---|---|
+| `import-profiles`, a million rows | 40 s |
+| `import-deposits` of 100,000 rows that are held | 13 s |
+| `approvals list` and `approve` of those | 6.5 and 10 s |
+| `policy`, `rename`, `block-sales`, `close`, `erase` | 2.4 to 3.6 s |
+| `erase` of a wallet with 100,000 reasons | 2.8 s |
+
+## Not done
+
+Nothing forces RocksDB or the log to drop an erased row's old versions. A restore can keep an erasure but lose its first step, if the registration is on another shard; that row then keeps the reference.

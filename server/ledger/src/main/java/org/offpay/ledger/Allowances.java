@@ -11,7 +11,6 @@ import org.offpay.ledger.api.EntryFormat;
 import org.offpay.ledger.api.Limits;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
-import org.offpay.ledger.api.ShardControls;
 import org.offpay.ledger.api.WalletStatus;
 import org.offpay.ledger.api.command.IssueAllowance;
 import org.offpay.ledger.api.command.IssueCappedAllowance;
@@ -58,7 +57,7 @@ final class Allowances {
 
   AllowanceTerms issue(WalletId wallet, IssueAllowance.Parameters request) {
     requireIssuable(wallet);
-    ShardControls.Profile profile = limits.checkLoad(wallet, request.ceiling(), this::getEscrow);
+    WalletLimits.PermittedLoad load = limits.checkLoad(wallet, request.ceiling(), this::getEscrow);
     Account previous =
         wallets.updateAccount(
             wallet,
@@ -67,7 +66,7 @@ final class Allowances {
                     .debit(request.ceiling())
                     .assignSerials(
                         restore.countSkippedSerials(account.nextSerial()) + request.serialCount()));
-    limits.recordLoad(wallet, request.ceiling(), profile);
+    limits.recordLoad(wallet, load);
     long firstSerial = restore.recordGap(wallet, previous.nextSerial());
     long expiresAtMillis = clock.getTimeMillis() + request.lifetimeMillis();
     long deadlineMillis = expiresAtMillis + request.graceMillis();
@@ -77,7 +76,7 @@ final class Allowances {
             request.allowanceId(),
             request.payerKey(),
             request.ceiling(),
-            Math.min(request.maxPaymentAmount(), profile.maxPayment()),
+            Math.min(request.maxPaymentAmount(), load.maxPayment()),
             firstSerial,
             request.serialCount(),
             expiresAtMillis,

@@ -2,13 +2,12 @@ package org.offpay.ledger;
 
 import static java.util.Objects.requireNonNullElse;
 
-import java.util.ArrayList;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.offpay.ledger.api.Cbor;
 import org.offpay.ledger.api.RefusalCode;
@@ -26,8 +25,10 @@ final class WalletLimits {
   private static final long HOUR_MILLIS = TimeUnit.HOURS.toMillis(1);
   private static final long DAY_MILLIS = TimeUnit.DAYS.toMillis(1);
 
-  /** The loads of one hour, dated by the last of them, so that a wallet has at most 25. */
-  record Load(long timeMillis, long amount) {}
+  /**
+   * {@code recentLoads} is the row to store once the allowance is issued, if its profile needs one.
+   */
+  record PermittedLoad(long maxPayment, byte @Nullable [] recentLoads) {}
 
   private final RowStore rows;
   private final ShardClock clock;
@@ -108,26 +109,20 @@ final class WalletLimits {
   }
 
   /**
-   * Checks a new allowance, and returns the profile that applies to it.
+   * Checks a new allowance, and writes nothing.
    *
    * @param escrowReader called only if the profile limits the escrow
    */
-  ShardControls.Profile checkLoad(
-      WalletId wallet, long ceiling, ToLongFunction<WalletId> escrowReader) {
+  PermittedLoad checkLoad(WalletId wallet, long ceiling, ToLongFunction<WalletId> escrowReader) {
     SettingsRows.Restrictions restrictions = settings.getRestrictions(wallet);
     if (restrictions.isClosed()) {
       throw createClosedRefusal(wallet);
     }
     ShardControls.Profile profile = selectProfile(restrictions);
-    if (profile.maxDailyLoad() != ShardControls.UNLIMITED) {
-      // A phone answers LIMIT_EXCEEDED by unloading, which would not help.
-      requireWithin(
-          ceiling + listRecentLoads(wallet).stream().mapToLong(Load::amount).sum(),
-          profile.maxDailyLoad(),
-          "the sum of the loads in 24 hours",
-          "max_daily_load",
-          RefusalCode.POLICY_VIOLATION);
-    }
+    byte[] recentLoads =
+        profile.maxDailyLoad() == ShardControls.UNLIMITED
+            ? null
+            : addRecentLoad(wallet, ceiling, profile.maxDailyLoad());
     if (profile.maxEscrow() != ShardControls.UNLIMITED) {
       requireWithin(
           ceiling + escrowReader.applyAsLong(wallet),
@@ -136,34 +131,48 @@ final class WalletLimits {
           "max_escrow",
           RefusalCode.LIMIT_EXCEEDED);
     }
-    return profile;
+    return new PermittedLoad(profile.maxPayment(), recentLoads);
   }
 
-  void recordLoad(WalletId wallet, long ceiling, ShardControls.Profile profile) {
-    if (profile.maxDailyLoad() == ShardControls.UNLIMITED) {
-      return;
+  void recordLoad(WalletId wallet, PermittedLoad load) {
+    byte[] recentLoads = load.recentLoads();
+    if (recentLoads != null) {
+      rows.put(Table.RECENT_LOADS.createKey(wallet.value()), recentLoads);
     }
+  }
+
+  /**
+   * Returns the wallet's next row of loads: pairs of a time and an amount. The loads of one hour
+   * are one pair with the time of the last, so a row has at most 25.
+   */
+  private byte[] addRecentLoad(WalletId wallet, long ceiling, long maxDailyLoad) {
+    ByteBuffer stored =
+        ByteBuffer.wrap(
+            requireNonNullElse(
+                rows.get(Table.RECENT_LOADS.createKey(wallet.value())), Table.NO_VALUE));
+    ByteBuffer next = ByteBuffer.allocate(stored.remaining() + 2 * Long.BYTES);
     long nowMillis = clock.getTimeMillis();
-    List<Load> loads = new ArrayList<>();
     long hourAmount = ceiling;
-    for (Load load : listRecentLoads(wallet)) {
-      if (load.timeMillis() / HOUR_MILLIS == nowMillis / HOUR_MILLIS) {
-        hourAmount += load.amount();
-      } else {
-        loads.add(load);
+    long earlierAmount = 0;
+    while (stored.hasRemaining()) {
+      long timeMillis = stored.getLong();
+      long amount = stored.getLong();
+      if (timeMillis / HOUR_MILLIS == nowMillis / HOUR_MILLIS) {
+        hourAmount += amount;
+      } else if (timeMillis > nowMillis - DAY_MILLIS) {
+        earlierAmount += amount;
+        next.putLong(timeMillis).putLong(amount);
       }
     }
-    loads.add(new Load(nowMillis, hourAmount));
-    rows.put(Table.RECENT_LOADS.createKey(wallet.value()), Cbor.encode(loads));
-  }
-
-  private List<Load> listRecentLoads(WalletId wallet) {
-    Load[] stored = Rows.read(rows, Table.RECENT_LOADS.createKey(wallet.value()), Load[].class);
-    return stored == null
-        ? List.of()
-        : Stream.of(stored)
-            .filter(load -> load.timeMillis() > clock.getTimeMillis() - DAY_MILLIS)
-            .toList();
+    // A phone answers LIMIT_EXCEEDED by unloading, which would not help.
+    requireWithin(
+        earlierAmount + hourAmount,
+        maxDailyLoad,
+        "the sum of the loads in 24 hours",
+        "max_daily_load",
+        RefusalCode.POLICY_VIOLATION);
+    next.putLong(nowMillis).putLong(hourAmount);
+    return Arrays.copyOf(next.array(), next.position());
   }
 
   private ShardControls.Profile selectProfile(SettingsRows.Restrictions restrictions) {

@@ -159,7 +159,7 @@ final class AccountCommands {
           bank.execute(BankCalls.eraseWallet(bank.resolveWallet(walletText).wallet()));
       output.printResult(
           settings,
-          "Wallet %s: %s.%nThe nodes' disks and backups keep older copies for longer; see 'Privacy' in the manual."
+          "Wallet %s: %s.%nThe nodes' disks and backups keep older copies for longer; see docs/integration/privacy.md."
               .formatted(settings.wallet(), describeLifecycle(settings)));
     }
   }
