@@ -12,3 +12,5 @@ connections. No payment was lost. A node that fills up this way can back no `pen
 **Test.** The known issue's case, which runs on demand.
 
 **Cost.** None, since nothing was changed.
+
+**Fixed** by [the intake](../one-intake.md), which copies a packet for `pending` only after its append has succeeded. The case is now a regression test.

@@ -20,3 +20,5 @@ valid, which only opening that packet shows, and a relay may carry one valid pac
 must admit no more connections than it can serve, and it cannot choose the phones among them. The only alternative breaks P2, so the gateway closes, and phones try another.
 
 **Cost.** Up to 196,608 remembered prefixes instead of 65,536. The backlog of hang-ups can reach four limits, one for each size of prefix and one for the rest.
+
+**Fixed** by restating that limit of P2. [The intake](../one-intake.md) refuses a hang-up like any upload and closes no connection, so the penalties by address are gone. The case is now a regression test.

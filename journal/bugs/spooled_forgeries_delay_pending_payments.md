@@ -25,3 +25,5 @@ next poll, and the node offered its oldest file again after 8 s. So about ten fi
 continues after an undecided file of a shard.
 
 **Test.** The known issue's case, which runs on demand. `PacketCopyServiceTest` and `CopyReplayerTest` cover the fix.
+
+**Fixed** by [the intake](../one-intake.md), which verifies a sample of the payments of a shard that is down, and all after a forgery. Validly signed junk with wrong hints was not tested. The case is now a regression test.

@@ -36,18 +36,20 @@ SLOW_CASES = {
     "second_restore_lowers_key_ids",
     "old_tool_cannot_register_after_upgrade",
     "upgraded_restore_undoes_new_policy",
-    "full_disk_multiplies_copies",
     "late_receipts_under_overload",
-    "outage_stalls_starved_gateway",
     "paused_server_stays_unresponsive",
-    "spooled_forgeries_delay_pending_payments",
+    "refused_packets_discarded",
 }
 # These saturate several cores or time a recovery, so other tests must not run beside them.
 LOAD_REGRESSIONS = {
     "burst_before_deadline_expires",
+    "full_disk_multiplies_copies",
+    "hangups_from_many_addresses_close_gateway",
+    "outage_stalls_starved_gateway",
     "second_pause_expires_waiting_uploads",
     "short_pause_expires_waiting_upload",
     "short_pauses_expire_timely_uploads",
+    "spooled_forgeries_delay_pending_payments",
     "slow_disk_failover_exceeds_30_seconds",
     "thin_links_cause_elections",
 }

@@ -1,8 +1,8 @@
 """A packet that a gateway has read and explicitly refused never settles if neither its spool
 nor its memory can keep it.
 
-The shard is down, the spool is read-only, and the packets exceed a quarter of the uploads' byte
-budget; a full partition `refused` does the same.
+The shard is down, the spool is read-only, and the packets exceed the eighth of the heap that
+stands in for it; a full overflow log does the same.
 CONTROL=1 leaves the disk writable.
 """
 
@@ -14,7 +14,7 @@ cluster, client = start_test_cluster(
     "refused_packets_discarded", "-Xms384m -Xmx384m", gateway_count=1, shard_count=1
 )
 seller = client.create_wallet("seller")
-packets = client.create_bulk_packets([seller], 36_001)
+packets = client.create_bulk_packets([seller], 160_001)
 cluster.kill_servers("node-1", "node-2")
 if not wait_until(lambda: client.post_packets(0, packets[:1]) == ["pending"], 20):
     raise RuntimeError("the first packet was not answered pending within 20 s")

@@ -95,7 +95,11 @@ final class SyncRequestHandler implements RequestHandler {
       }
     }
     SyncResponse response = service.createResponse(request, null, answer);
-    return ServerResponse.ofContent(UploadCodec.CONTENT_TYPE, response.encode());
+    ServerResponse content = ServerResponse.ofContent(UploadCodec.CONTENT_TYPE, response.encode());
+    // Version 1 has no field for the scope.
+    return answer.refusalScope() == null
+        ? content
+        : UploadHandler.addRetryAfter(content, answer.retryAfterSeconds(), answer.refusalScope());
   }
 
   private boolean hasUpdates(SyncRequest request, SyncService.Answer answer) {

@@ -87,7 +87,7 @@ class FlowControlSimulationTest {
         .isLessThan(200);
   }
 
-  /** Without the priority of returning packets, a third of them would still wait. */
+  /** If the gateway forgets its refusals, about a quarter of the early payments still wait. */
   @ParameterizedTest
   @CsvSource({"2000,400000", "100000,2000"})
   void lastingOverload_phonesReturnToTheirGateway_oldOnesAreServedFirst(

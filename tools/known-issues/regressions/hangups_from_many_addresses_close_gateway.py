@@ -1,8 +1,7 @@
-"""Junk uploads that hang up, each from a new address of many networks, close a gateway to other
-new connections.
+"""Junk uploads that hang up, each from a new address of many networks, must not close a gateway
+to other new connections.
 
-NETWORK_COUNT=1 takes the loopback addresses from one /16, which the gateway learns to tell from
-other clients, as it does ADDRESS_COUNT=N repeated addresses. CONTROL=1 sends from one address.
+NETWORK_COUNT and ADDRESS_COUNT limit the loopback addresses. CONTROL=1 sends from one address.
 """
 
 import contextlib

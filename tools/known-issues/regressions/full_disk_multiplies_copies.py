@@ -65,7 +65,7 @@ for index, connection in enumerate(connections):
         {"Content-Type": "application/octet-stream"},
     )
     connection.close()
-if not wait_until(lambda: count_copy_bytes("-2_*") > 200 * PACKET_COUNT, 20, 0.05):
+if not wait_until(lambda: count_copy_bytes("-2_*") > 100_000, 20, 0.05):
     raise RuntimeError("expected copies of waiting hang-ups; raise COUNT")
 cluster.kill_servers("gateway-0")
 initial_bytes = count_copy_bytes()
