@@ -39,11 +39,26 @@ export function renderOverview(overview) {
           )
         : nothing
     }
+    ${renderRedundancy(overview)}
     <div class="figures">${renderTrafficFigures(overview)} ${renderPaymentTotal(overview)}</div>
     <div class="columns">
       ${renderTrafficCharts(overview.samples)} ${renderRejections(overview)}
       ${renderAudits(overview)} ${renderShards(shards, servers)} ${renderServers(servers)}
     </div>`;
+}
+
+/** @param {Overview} overview */
+function renderRedundancy({ redundancy_notices: notices }) {
+  const items = notices.map((notice) => html`<li>${notice}</li>`);
+  return items.length > 0
+    ? renderCard(
+        "Redundancy",
+        "Zones at risk, and healing",
+        html`<ul>
+          ${items}
+        </ul>`,
+      )
+    : nothing;
 }
 
 /** @param {Shard} shard */

@@ -59,6 +59,7 @@ export interface Overview {
   time_millis: number;
   cluster_id: string;
   problems: string[];
+  redundancy_notices: string[];
   status: { servers: Server[]; shards: Shard[] };
   samples: Sample[];
   verdict_counts: Counts;

@@ -102,7 +102,8 @@ public final class ClusterAdmin implements AutoCloseable {
         current.version(),
         servers.join(),
         shards,
-        ClusterStatus.describeZoneRisks(current.value(), shards));
+        ClusterStatus.describeZoneRisks(current.value()),
+        ClusterStatus.describeLiveZoneRisks(current.value(), shards));
   }
 
   /**

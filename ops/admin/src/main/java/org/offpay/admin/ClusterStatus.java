@@ -1,5 +1,7 @@
 package org.offpay.admin;
 
+import static java.util.stream.Collectors.toMap;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -16,13 +18,15 @@ import org.offpay.ledgerclient.placement.ShardStatus;
 /**
  * What the servers of a cluster report about themselves, compared with its topology.
  *
- * @param zoneRisks one line for each zone whose loss would stop shards
+ * @param zoneRisks one line for each zone whose loss would stop shards as they are placed
+ * @param liveZoneRisks the same for further shards, as a consequence of replicas that are down
  */
 public record ClusterStatus(
     long topologyVersion,
     List<ServerStatus> servers,
     List<ShardStatus> shards,
-    List<String> zoneRisks) {
+    List<String> zoneRisks,
+    List<String> liveZoneRisks) {
 
   /**
    * One node or gateway.
@@ -33,35 +37,40 @@ public record ClusterStatus(
   public record ServerStatus(
       String name, Address address, @Nullable String zone, @Nullable String problem) {}
 
-  static List<String> describeZoneRisks(Topology topology, List<ShardStatus> shards) {
-    Map<String, List<Integer>> misplacedIdsByZone = new TreeMap<>();
-    Map<String, List<Integer>> degradedIdsByZone = new TreeMap<>();
-    for (Topology.Shard shard : topology.shards()) {
-      Zones.findMajorityZone(topology, shard)
-          .ifPresent(zone -> addShard(misplacedIdsByZone, zone, shard.id()));
-    }
-    for (ShardStatus shard : shards) {
-      int shardId = shard.placement().id();
-      shard.listCriticalZones(topology).stream()
-          .filter(zone -> !misplacedIdsByZone.getOrDefault(zone, List.of()).contains(shardId))
-          .forEach(zone -> addShard(degradedIdsByZone, zone, shardId));
-    }
-    List<String> risks = new ArrayList<>();
-    misplacedIdsByZone.forEach(
-        (zone, shardIds) ->
-            risks.add(
-                "the loss of zone %s would stop shards %s: they need running nodes in three zones, and healing or 'offpay topology rebalance'"
-                    .formatted(zone, shardIds)));
-    degradedIdsByZone.forEach(
-        (zone, shardIds) ->
-            risks.add(
-                "the loss of zone %s would stop shards %s, until their other replicas are current"
-                    .formatted(zone, shardIds)));
-    return risks;
+  static List<String> describeZoneRisks(Topology topology) {
+    return describeZones(
+        topology.shards().stream()
+            .collect(toMap(Topology.Shard::id, shard -> listMajorityZones(topology, shard))),
+        ": they need running nodes in three zones, and healing or 'offpay topology rebalance'");
   }
 
-  private static void addShard(Map<String, List<Integer>> idsByZone, String zone, int shardId) {
-    idsByZone.computeIfAbsent(zone, unused -> new ArrayList<>()).add(shardId);
+  static List<String> describeLiveZoneRisks(Topology topology, List<ShardStatus> shards) {
+    Map<Integer, List<String>> zonesByShardId = new TreeMap<>();
+    for (ShardStatus shard : shards) {
+      List<String> zones = new ArrayList<>(shard.listCriticalZones(topology));
+      zones.removeAll(listMajorityZones(topology, shard.placement()));
+      zonesByShardId.put(shard.placement().id(), zones);
+    }
+    return describeZones(zonesByShardId, ", until their other replicas are current");
+  }
+
+  private static List<String> listMajorityZones(Topology topology, Topology.Shard shard) {
+    return Zones.listCriticalZones(topology, shard.replicas().size(), shard.replicas());
+  }
+
+  private static List<String> describeZones(
+      Map<Integer, List<String>> zonesByShardId, String suffix) {
+    Map<String, Set<Integer>> shardIdsByZone = new TreeMap<>();
+    zonesByShardId.forEach(
+        (shardId, zones) ->
+            zones.forEach(
+                zone -> shardIdsByZone.computeIfAbsent(zone, key -> new TreeSet<>()).add(shardId)));
+    return shardIdsByZone.entrySet().stream()
+        .map(
+            zone ->
+                "the loss of zone %s would stop shards %s%s"
+                    .formatted(zone.getKey(), zone.getValue(), suffix))
+        .toList();
   }
 
   /** Returns the problems, and then the zone risks, which waiting does not end. */

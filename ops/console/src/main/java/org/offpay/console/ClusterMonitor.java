@@ -45,6 +45,7 @@ final class ClusterMonitor implements AutoCloseable {
   /**
    * The result of one poll.
    *
+   * @param redundancyNotices what the problems mean for redundancy, and what healing is doing
    * @param verdictCounts by outcome. Frauds are the shards' totals, and the rest are since the
    *     start of each gateway that answered.
    * @param countedShardCount how many shards gave their counts in this poll
@@ -56,6 +57,7 @@ final class ClusterMonitor implements AutoCloseable {
       long timeMillis,
       String clusterId,
       List<String> problems,
+      List<String> redundancyNotices,
       ClusterStatus status,
       List<TrafficSample> samples,
       Map<String, Double> verdictCounts,
@@ -170,11 +172,13 @@ final class ClusterMonitor implements AutoCloseable {
         new Overview(
             timeMillis,
             clusterId,
-            Stream.of(
-                    status.listProblemsAndRisks(),
-                    new ExpiryOperations(admin).listNotices(status),
-                    new HealingOperations(admin).listNotices(status.shards().get(0)))
-                .flatMap(List::stream)
+            Stream.concat(
+                    status.listProblemsAndRisks().stream(),
+                    new ExpiryOperations(admin).listNotices(status).stream())
+                .toList(),
+            Stream.concat(
+                    status.liveZoneRisks().stream(),
+                    new HealingOperations(admin).listNotices(status.shards().get(0)).stream())
                 .toList(),
             status,
             List.copyOf(samples),

@@ -64,6 +64,7 @@ public final class StatusCommand implements Callable<Integer> {
               polled -> polled.listProblems().isEmpty());
       List<String> problems = ignoresZones ? status.listProblems() : status.listProblemsAndRisks();
       List<String> notices = new ArrayList<>(new ExpiryOperations(admin).listNotices(status));
+      notices.addAll(status.liveZoneRisks());
       notices.addAll(new HealingOperations(admin).listNotices(status.shards().get(0)));
       if (problems.isEmpty() && hasUnconfirmedCurrency(admin)) {
         notices.add(CURRENCY_NOTICE);

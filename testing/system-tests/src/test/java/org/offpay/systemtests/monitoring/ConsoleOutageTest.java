@@ -131,6 +131,7 @@ class ConsoleOutageTest {
     test.getCluster().killServer(node);
     assertThat(alert.locator("li")).hasText(new Pattern[] {Pattern.compile("^" + node + ": ")});
     assertThat(page.getByRole(AriaRole.STATUS)).hasText("1 problem");
+    assertThat(console.getCard("Redundancy")).containsText("replaces " + node + " once");
 
     String cause = "on node " + node.index() + " could not be compared";
     assertThat(test.tryCommand("audit", "--full").requireFailure())
