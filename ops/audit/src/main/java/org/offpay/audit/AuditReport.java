@@ -15,21 +15,25 @@ public record AuditReport(
   /**
    * What a full audit checked.
    *
-   * @param balancesFrom the cursor of the opening balances
+   * @param balancesFrom the cursor of the opening balances, in the first audit of a series
+   * @param continuedFrom the checkpoint after which the counted events start; null if it replayed
+   *     all
+   * @param recheckedEventCount the events before that which it found unchanged
    */
   public record Coverage(
       long eventCount,
       long signatureCount,
       int replicaCount,
       BalanceOrigin balanceOrigin,
-      Cursor balancesFrom) {}
+      Cursor balancesFrom,
+      @Nullable Cursor continuedFrom,
+      long recheckedEventCount) {}
 
   /** Where the recomputation of balances started. */
   public enum BalanceOrigin {
     EMPTY_LEDGER("the empty ledger"),
     BASELINE("the baseline"),
-    AUDIT_START(
-        "the start of this audit only: older events are past retention, so pass --baseline");
+    AUDIT_START("the start of an audit only: older events are past retention, so pass --baseline");
 
     private final String description;
 

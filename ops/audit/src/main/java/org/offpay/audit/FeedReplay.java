@@ -4,12 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMaps;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.io.DataInput;
+import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import org.offpay.api.Validation;
 import org.offpay.api.history.BankInstruction;
@@ -41,8 +47,13 @@ final class FeedReplay {
   private final WalletDifferences balances;
   private final WalletDifferences escrows = new WalletDifferences();
 
-  /** Salted hashes, because a bank may charge each merchant a fee every day. */
-  private final LongSet transferReferences = new LongOpenHashSet();
+  /**
+   * By shard, positions by salted hash, because a bank may charge each merchant a fee every day.
+   */
+  private final Map<Integer, Long2LongOpenHashMap> transferReferences = new HashMap<>();
+
+  private final EventBlocks blocks = new EventBlocks();
+  private final Cursor oldestCursor;
 
   private final LongAdder signatureCount = new LongAdder();
   private Cursor openingCursor;
@@ -58,13 +69,14 @@ final class FeedReplay {
       PaymentLog payments,
       Violations violations) {
     this.bankId = bankId;
+    this.oldestCursor = oldestCursor;
     this.balances = openingBalances;
     this.payments = payments;
     this.violations = violations;
     nextPositions = new ArrayList<>(oldestCursor.positions());
     openingCursor = oldestCursor;
     allowances = new AllowanceReplay(oldestCursor, violations);
-    refunds = new RefundReplay(oldestCursor, violations);
+    refunds = new RefundReplay(oldestCursor, payments, violations);
   }
 
   /** Declares that the opening balances include the events before {@code cursor}. */
@@ -98,9 +110,50 @@ final class FeedReplay {
     escrowTotal += row.escrow();
   }
 
+  /** Different threads may apply the events of different shards. */
   void applyEvents(List<LedgerEvent> events) {
     events.parallelStream().forEach(this::verifySignature);
-    events.forEach(this::applyEvent);
+    events.forEach(blocks::addEvent);
+    synchronized (this) {
+      events.forEach(this::applyEvent);
+    }
+  }
+
+  /** Continues at {@code cursor}, where the replay that wrote the state ended. */
+  void readState(DataInput input, Cursor cursor) throws IOException {
+    nextPositions.clear();
+    nextPositions.addAll(cursor.positions());
+    blocks.readState(input);
+    payments.readState(input);
+    allowances.readState(input);
+    refunds.readState(input);
+    while (input.readBoolean()) {
+      addTransferReference(input.readInt(), input.readLong(), input.readLong());
+    }
+  }
+
+  /** Call it after {@link #compareWithSnapshot}. Returns the names of the payment files. */
+  Set<String> writeState(DataOutput output) throws IOException {
+    blocks.writeState(output, oldestCursor);
+    Set<String> fileNames = payments.writeState(output, oldestCursor, getNextCursor());
+    allowances.writeState(output);
+    refunds.writeState(output);
+    for (Map.Entry<Integer, Long2LongOpenHashMap> shard : transferReferences.entrySet()) {
+      for (Long2LongMap.Entry reference : Long2LongMaps.fastIterable(shard.getValue())) {
+        if (reference.getLongValue() >= oldestCursor.getPosition(shard.getKey())) {
+          output.writeBoolean(true);
+          output.writeInt(shard.getKey());
+          output.writeLong(reference.getLongKey());
+          output.writeLong(reference.getLongValue());
+        }
+      }
+    }
+    output.writeBoolean(false);
+    return fileNames;
+  }
+
+  EventBlocks getBlocks() {
+    return blocks;
   }
 
   /** Call it after all rows and events of {@code snapshot} have been added. */
@@ -117,7 +170,7 @@ final class FeedReplay {
     allowances.addUnspentEscrow(escrows);
     balances.reportDifferences("balance", violations);
     escrows.reportDifferences("escrow", violations);
-    refunds.checkAgainstPayments(payments);
+    refunds.checkAgainstPayments();
   }
 
   Cursor getNextCursor() {
@@ -208,7 +261,10 @@ final class FeedReplay {
   private void checkTransfer(LedgerEvent event) {
     String reference = requireNonNullElse(event.findChargebackReference(), event.reference());
     violations.checkEvent(
-        transferReferences.add(PaymentLog.hashBytes((event.wallet() + reference).getBytes(UTF_8))),
+        addTransferReference(
+            event.shard(),
+            payments.hashBytes((event.wallet() + reference).getBytes(UTF_8)),
+            event.position()),
         event,
         "reuses an external reference");
     violations.checkEvent(
@@ -218,6 +274,15 @@ final class FeedReplay {
         event,
         "does not move money to another wallet");
     violations.checkEvent(event.instruction() != null, event, "names no actor");
+  }
+
+  /** Returns whether it is new. All transfers of a wallet are on its shard. */
+  private boolean addTransferReference(int shard, long hash, long position) {
+    Long2LongOpenHashMap positions =
+        transferReferences.computeIfAbsent(shard, key -> new Long2LongOpenHashMap());
+    boolean isNew = !positions.containsKey(hash);
+    positions.put(hash, position);
+    return isNew;
   }
 
   private void applyBalanceChanges(LedgerEvent event) {

@@ -2,6 +2,10 @@ package org.offpay.audit;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.io.DataInput;
+import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -10,7 +14,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.offpay.api.ApiJson;
 import org.offpay.api.history.Cursor;
+import org.offpay.api.history.EventType;
 import org.offpay.api.history.LedgerEvent;
 import org.offpay.api.history.RefundDetails;
 import org.offpay.api.wallet.RefundId;
@@ -23,25 +29,32 @@ import org.offpay.protocol.WalletId;
 final class RefundReplay {
   private final Cursor oldestCursor;
   private final Violations violations;
+  private final PaymentLog payments;
+
+  /** All refunds and compensations, of which the first {@link #earlierCount} are a checkpoint's. */
+  private final List<LedgerEvent> events = new ArrayList<>();
+
+  private int earlierCount;
+
+  /** The payments that {@link #events} name, as far as they have been searched for. */
+  private final List<PaymentLog.SettledPayment> namedPayments = new ArrayList<>();
+
   private final Set<Map.Entry<WalletId, RefundId>> refundIds = new HashSet<>();
   private final Map<String, List<LedgerEvent>> compensationsByPaymentId = new HashMap<>();
   private final Map<PaymentKey, List<LedgerEvent>> refundsByPayer = new HashMap<>();
   private final Map<PaymentKey, LedgerEvent> compensationsByPayee = new HashMap<>();
 
   /** Among one wallet's payments, the id's hash is unique. */
-  private record PaymentKey(WalletId wallet, long idHash) {
-    static PaymentKey ofRecipient(LedgerEvent event) {
-      return new PaymentKey(
-          requireNonNull(event.recipient()), PaymentLog.hashId(event.reference()));
-    }
-  }
+  private record PaymentKey(WalletId wallet, long idHash) {}
 
-  RefundReplay(Cursor oldestCursor, Violations violations) {
+  RefundReplay(Cursor oldestCursor, PaymentLog payments, Violations violations) {
     this.oldestCursor = oldestCursor;
+    this.payments = payments;
     this.violations = violations;
   }
 
   void applyRefund(LedgerEvent refund) {
+    events.add(refund);
     RefundDetails details = refund.refund();
     // A payee can choose the id that a chargeback derives from its external reference.
     if (details != null && refund.findChargebackReference() == null) {
@@ -51,20 +64,25 @@ final class RefundReplay {
           "reuses a refund id");
     }
     refundsByPayer
-        .computeIfAbsent(PaymentKey.ofRecipient(refund), key -> new ArrayList<>())
+        .computeIfAbsent(createRecipientKey(refund), key -> new ArrayList<>())
         .add(refund);
   }
 
   void applyCompensation(LedgerEvent compensation) {
+    events.add(compensation);
     compensationsByPaymentId
         .computeIfAbsent(compensation.reference(), id -> new ArrayList<>())
         .add(compensation);
   }
 
   /** Call it once, after the last event. */
-  void checkAgainstPayments(PaymentLog payments) throws IOException {
+  void checkAgainstPayments() throws IOException {
     compensationsByPaymentId.values().forEach(this::checkCompensations);
-    payments.readEntries(this::checkPayment);
+    namedPayments.addAll(payments.findNewPayments(hashReferences(events)));
+    LongSet unknownHashes = hashReferences(events.subList(earlierCount, events.size()));
+    namedPayments.forEach(payment -> unknownHashes.remove(payment.idHash()));
+    namedPayments.addAll(payments.findEarlierPayments(unknownHashes));
+    namedPayments.forEach(this::checkPayment);
     // A compensation from the payer's own balance pays a restore claim, and can be refunded.
     compensationsByPayee.forEach(
         (key, claim) ->
@@ -78,6 +96,48 @@ final class RefundReplay {
         });
   }
 
+  void readState(DataInput input) throws IOException {
+    for (int count = input.readInt(); count > 0; count--) {
+      LedgerEvent event = ApiJson.readResponse(Checkpoint.readBytes(input), LedgerEvent.class);
+      if (event.type() == EventType.REFUND) {
+        applyRefund(event);
+      } else {
+        applyCompensation(event);
+      }
+    }
+    earlierCount = events.size();
+    for (int count = input.readInt(); count > 0; count--) {
+      namedPayments.add(PaymentLog.SettledPayment.readFrom(input));
+    }
+  }
+
+  /** Omits what retention has deleted, which a complete audit would not see either. */
+  void writeState(DataOutput output) throws IOException {
+    List<LedgerEvent> retained =
+        events.stream()
+            .filter(event -> event.position() >= oldestCursor.getPosition(event.shard()))
+            .toList();
+    output.writeInt(retained.size());
+    for (LedgerEvent event : retained) {
+      Checkpoint.writeBytes(output, ApiJson.write(event));
+    }
+    LongSet idHashes = hashReferences(retained);
+    namedPayments.removeIf(payment -> !idHashes.contains(payment.idHash()));
+    output.writeInt(namedPayments.size());
+    for (PaymentLog.SettledPayment payment : namedPayments) {
+      payment.writeTo(output);
+    }
+  }
+
+  private LongSet hashReferences(List<LedgerEvent> selected) {
+    return LongOpenHashSet.toSet(
+        selected.stream().mapToLong(event -> payments.hashId(event.reference())));
+  }
+
+  private PaymentKey createRecipientKey(LedgerEvent event) {
+    return new PaymentKey(requireNonNull(event.recipient()), payments.hashId(event.reference()));
+  }
+
   /**
    * A payment is paid once. Only a claim can follow a compensation: it repays exactly that to the
    * guarantee wallet, and any rest to the same payee.
@@ -88,7 +148,7 @@ final class RefundReplay {
         List<LedgerEvent> rest = new ArrayList<>(events);
         rest.remove(compensation);
         if (rest.remove(repayment) && isRepaid(compensation, repayment, rest)) {
-          compensationsByPayee.put(PaymentKey.ofRecipient(compensation), repayment);
+          compensationsByPayee.put(createRecipientKey(compensation), repayment);
           return;
         }
       }
@@ -96,7 +156,7 @@ final class RefundReplay {
     LedgerEvent last = events.get(events.size() - 1);
     violations.checkEvent(
         events.size() == 1 || mayFollowDeletedCompensation(events), last, "is paid twice");
-    compensationsByPayee.put(PaymentKey.ofRecipient(last), last);
+    compensationsByPayee.put(createRecipientKey(last), last);
   }
 
   private static boolean isRepaid(

@@ -4,17 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.api.history.BankInstruction;
 import org.offpay.api.history.Cursor;
+import org.offpay.api.history.EventPage;
 import org.offpay.api.history.EventType;
 import org.offpay.api.history.LedgerEvent;
 import org.offpay.api.history.RefundDetails;
@@ -52,11 +56,12 @@ class FeedReplayTest {
   private final WalletDifferences openingBalances = new WalletDifferences();
   private final Violations violations = new Violations();
 
+  @TempDir private Path directory;
   private PaymentLog payments;
 
   @BeforeEach
   void settleFirstPayment() throws IOException {
-    payments = new PaymentLog();
+    payments = new PaymentLog(directory);
     addEvent(EventType.DEPOSIT, 150, "deposit");
     feed.add(
         new LedgerEvent(
@@ -233,6 +238,88 @@ class FeedReplayTest {
   }
 
   @Test
+  void readState_violationsThatSpanTwoCheckpoints_areFound() throws IOException {
+    String paymentId = feed.get(2).reference();
+    RefundDetails details = createDetails(0);
+    addInstructedEvent(EventType.TRANSFER, 5, "fee", null);
+    assertThat(continueAudit(55, 70, 25)).isEmpty();
+    addTransfer(EventType.REFUND, PAYEE, PAYER, 20, paymentId, details);
+    addPayment(signPayment(1, 60), 60);
+    assertThat(continueAudit(75, 10, 65)).isEmpty();
+
+    addTransfer(EventType.REFUND, PAYEE, PAYER, 11, paymentId, details);
+    addTransfer(EventType.COMPENSATION, PAYER, PAYEE, 1, feed.get(5).reference(), null);
+    addInstructedEvent(EventType.TRANSFER, 5, "fee", null);
+    addPayment(feed.get(2).signedPayment(), 30);
+
+    assertThat(continueAudit(90, -20, 81))
+        .contains(
+            "exceeds its payment",
+            "reuses a refund id",
+            "is for a payment that settled",
+            "reuses an external reference",
+            "reuses a serial",
+            "exceeds its allowance",
+            "balance of wallet " + PAYEE)
+        .doesNotContain("balance of wallet " + PAYER, "escrow of wallet");
+  }
+
+  @Test
+  void readState_allowanceReleasedBeforeTheCheckpoint_takesNoPaymentAndNoSecondIssue()
+      throws IOException {
+    addEvent(EventType.ESCROW_RELEASE, 70, allowance.id().toString());
+    assertThat(continueAudit(120, 0, 30)).isEmpty();
+
+    addPayment(signPayment(1, 1), 1);
+    feed.add(
+        new LedgerEvent(
+            0, 5, 0, EventType.ALLOWANCE, PAYER, 100, null, "again", null, allowance, null));
+
+    assertThat(continueAudit(20, 100, 31)).contains("has no allowance", "reuses the serials");
+  }
+
+  @Test
+  void findHeader_anyFlippedByte_isDetected() throws IOException {
+    continueAudit(50, 70, 30);
+    Path file = directory.resolve("offpay-audit.state");
+    byte[] content = Files.readAllBytes(file);
+
+    for (int offset = 0; offset < content.length; offset++) {
+      byte[] damaged = content.clone();
+      damaged[offset] ^= 1;
+      Files.write(file, damaged);
+      assertThatThrownBy(new Checkpoint(directory)::findHeader).hasMessageContaining("checksum");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void compareBlocks_verifiedEventIsReplaced_isViolation(boolean isReplaced) throws IOException {
+    EventBlocks blocks = new EventBlocks();
+    feed.forEach(blocks::addEvent);
+    if (isReplaced) {
+      feed.remove(2);
+      addPayment(signPayment(0, 30), 30);
+    }
+
+    try (FeedReader reader =
+        new FeedReader(
+            (cursor, until) -> {
+              int position = (int) cursor.getPosition(0);
+              return new EventPage(
+                  List.of(feed.get(position)),
+                  new Cursor(List.of(position + 1L)),
+                  position + 1 < until.getPosition(0),
+                  cursor);
+            })) {
+      assertThat(reader.compareBlocks(blocks.finishBlocks(), Cursor.parse("3"), violations))
+          .isEqualTo(3);
+    }
+
+    assertThat(violations.getCount()).isEqualTo(isReplaced ? 1 : 0);
+  }
+
+  @Test
   void compareReplicas_differentOrMissingDigest_isViolation() {
     FullAudit.compareReplicas(
         List.of(
@@ -258,13 +345,54 @@ class FeedReplayTest {
 
   private String auditRows(FeedReplay replay, long payerBalance, long escrow, long payeeBalance)
       throws IOException {
+    return auditRows(replay, feed, payerBalance, escrow, payeeBalance);
+  }
+
+  private String auditRows(
+      FeedReplay replay,
+      List<LedgerEvent> events,
+      long payerBalance,
+      long escrow,
+      long payeeBalance)
+      throws IOException {
     replay.addClosingRow(new SnapshotRow(PAYER, "payer", payerBalance, escrow));
     replay.addClosingRow(new SnapshotRow(PAYEE, "payee", payeeBalance, 0));
-    replay.applyEvents(feed);
+    replay.applyEvents(events);
     Cursor end = new Cursor(List.of(feed.get(feed.size() - 1).position() + 1));
     replay.compareWithSnapshot(
         new Snapshot(1, true, 2, payerBalance + payeeBalance, escrow, 0, 150, 0, end, List.of()));
     return String.join("\n", violations.getDescriptions());
+  }
+
+  /** Audits the events after the checkpoint, and replaces it. */
+  private String continueAudit(long payerBalance, long escrow, long payeeBalance)
+      throws IOException {
+    Checkpoint checkpoint = new Checkpoint(directory);
+    Cursor start = Cursor.parse("0");
+    try (PaymentLog log = new PaymentLog(directory)) {
+      WalletDifferences balances = new WalletDifferences();
+      FeedReplay replay = new FeedReplay(BANK, start, balances, log, violations);
+      Cursor cursor = checkpoint.findHeader().map(Checkpoint.Header::cursor).orElse(start);
+      if (!cursor.equals(start)) {
+        checkpoint.readState(balances, input -> replay.readState(input, cursor));
+      }
+      String found =
+          auditRows(
+              replay,
+              feed.subList((int) cursor.getPosition(0), feed.size()),
+              payerBalance,
+              escrow,
+              payeeBalance);
+      WalletDifferences closing = new WalletDifferences();
+      closing.addAmount(PAYER, payerBalance);
+      closing.addAmount(PAYEE, payeeBalance);
+      checkpoint.writeState(
+          new Checkpoint.Header(
+              "bank", replay.getNextCursor(), AuditReport.BalanceOrigin.EMPTY_LEDGER, start),
+          closing,
+          replay::writeState);
+      return found;
+    }
   }
 
   private void addTransfer(

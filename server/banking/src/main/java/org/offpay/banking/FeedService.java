@@ -10,8 +10,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -172,16 +174,27 @@ public final class FeedService {
   }
 
   private CompletableFuture<EventPage> readPage(PageRange range) {
+    // A shard at the end of its range is read only for its bounds.
+    IntPredicate isFinished =
+        shard ->
+            range.cursor() != null && range.getStartPosition(shard) >= range.getEndPosition(shard);
+    int openShardCount =
+        (int)
+            IntStream.range(0, bank.ledger().getTopology().getActiveShardCount())
+                .filter(isFinished.negate())
+                .count();
     int shardLimit =
-        Math.min(
-            Limits.MAX_PAGE_SIZE,
-            Math.max(1, range.limit() / bank.ledger().getTopology().getActiveShardCount()));
+        Math.min(Limits.MAX_PAGE_SIZE, Math.max(1, range.limit() / Math.max(1, openShardCount)));
     return bank.mapShards(
             shard ->
                 range.cursor() == null
                     ? readOldestPage(shard, shardLimit, MAX_OLDEST_PAGE_ATTEMPTS)
                     : bank.ledger()
-                        .callShard(shard, new ReadFeed(range.getStartPosition(shard), shardLimit)))
+                        .callShard(
+                            shard,
+                            new ReadFeed(
+                                range.getStartPosition(shard),
+                                isFinished.test(shard) ? 1 : shardLimit)))
         .thenApplyAsync(
             pages -> new PageMerge(range, pages).mergeEvents(/* orderAcrossPages= */ false),
             bank.workers());

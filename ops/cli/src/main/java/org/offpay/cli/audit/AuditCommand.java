@@ -2,6 +2,7 @@ package org.offpay.cli.audit;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.offpay.admin.bank.BankSession;
 import org.offpay.api.Currency;
@@ -27,14 +28,28 @@ public final class AuditCommand extends BankApiCommand {
   @Option(
       names = "--full",
       description =
-          "Also recompute every wallet from the feed, verify the payers' signatures and compare the replicas.")
+          "Also recompute every wallet from the feed, verify the payers' signatures and compare the replicas. Continues from the last one that passed.")
   private boolean isFull;
 
   @Option(
       names = "--baseline",
       paramLabel = "DIRECTORY",
-      description = "Recompute balances from this output of 'offpay bank export'. Implies --full.")
+      description =
+          "Recompute balances from this output of 'offpay bank export'. Implies --complete.")
   private @Nullable Path baseline;
+
+  @Option(
+      names = "--complete",
+      description =
+          "Replay all retained events, whatever earlier audits have verified. Implies --full.")
+  private boolean isComplete;
+
+  @Option(
+      names = "--checkpoint",
+      paramLabel = "DIRECTORY",
+      description =
+          "Where --full keeps what it has verified (default: audit-checkpoint beside cluster.json).")
+  private @Nullable Path checkpointDirectory;
 
   @Mixin private OutputOption output;
 
@@ -42,7 +57,9 @@ public final class AuditCommand extends BankApiCommand {
   protected void runCommand(BankSession bank) throws IOException {
     Violations violations = new Violations();
     FullAudit.Result fullAudit =
-        isFull || baseline != null ? new FullAudit(bank, violations).auditLedger(baseline) : null;
+        isFull || isComplete || baseline != null
+            ? new FullAudit(bank, violations, this::printNotice).auditLedger(createOptions())
+            : null;
     Snapshot snapshot =
         fullAudit == null ? bank.executeScan(BankCalls.takeSnapshot()) : fullAudit.snapshot();
     violations.checkEqual(
@@ -68,6 +85,14 @@ public final class AuditCommand extends BankApiCommand {
     }
   }
 
+  private FullAudit.Options createOptions() {
+    return new FullAudit.Options(
+        Objects.requireNonNullElse(
+            checkpointDirectory, getConfigFile().resolveSibling("audit-checkpoint")),
+        isComplete,
+        baseline);
+  }
+
   private static String formatReport(AuditReport report, Currency currency) {
     Snapshot snapshot = report.snapshot();
     AuditReport.Coverage full = report.full();
@@ -84,6 +109,11 @@ public final class AuditCommand extends BankApiCommand {
           .addRow("Signatures verified", full.signatureCount())
           .addRow("Replicas compared", full.replicaCount())
           .addRow("Balances recomputed", "from " + full.balanceOrigin().getDescription());
+      if (full.continuedFrom() != null) {
+        table
+            .addRow("Continued from", "feed cursor " + full.continuedFrom())
+            .addRow("Earlier events compared", full.recheckedEventCount());
+      }
     }
     report.violations().forEach(violation -> table.addRow("Violation", violation));
     return table.addRow("Result", report.passed() ? "passed" : "FAILED").toString();

@@ -2,6 +2,7 @@ package org.offpay.cli.bank;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -71,5 +72,9 @@ public abstract class BankApiCommand implements Callable<Integer> {
                       + "."));
     }
     return policy.isPresent() ? policy.get() : client.execute(BankCalls.getPolicy());
+  }
+
+  protected final Path getConfigFile() {
+    return cluster.getConfigFile();
   }
 }
