@@ -16,6 +16,7 @@ import org.offpay.ledgerclient.shard.ReplicaRole;
  * @param slowness why the replica is avoided as leader
  * @param detail for operators: why the replica waits, is avoided or has failed; otherwise empty
  * @param syncMillis the duration of its recent fsyncs
+ * @param missingBytes the size of the shared files that it has yet to fetch
  */
 public record GroupStatus(
     int groupId,
@@ -31,4 +32,5 @@ public record GroupStatus(
     List<Integer> awaitedNodeIds,
     Optional<Slowness> slowness,
     String detail,
-    long syncMillis) {}
+    long syncMillis,
+    long missingBytes) {}

@@ -1,6 +1,8 @@
 package org.offpay.consensus;
 
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
@@ -80,6 +82,12 @@ public interface RaftGroup<P extends Proposal> extends AutoCloseable {
 
   /** Saves a snapshot and compacts the log now. */
   CompletableFuture<Void> takeSnapshot();
+
+  /**
+   * Returns the {@code FileChecksum} of each file of the latest snapshot to which {@code directory}
+   * has a hard link of the same name. May block on the disk.
+   */
+  Map<String, Long> findChecksums(Path directory);
 
   /** Returns the operator's consent that would end this replica's wait, if there is one. */
   Optional<RecoveryConsent> findAwaitedConsent();

@@ -62,6 +62,9 @@ public interface ReplicatedStateMachine<P extends Proposal> extends SnapshotForm
    */
   void loadSnapshot(Path directory) throws IOException;
 
+  /** Called once, before the first {@link #loadSnapshot}. */
+  default void setSharedFileSource(SharedFileSource source) {}
+
   /** This replica leads {@code term} and has applied every entry of earlier terms. */
   void onLeaderStart(long term);
 

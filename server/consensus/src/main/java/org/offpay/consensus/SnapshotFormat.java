@@ -2,6 +2,7 @@ package org.offpay.consensus;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
 
 /** What an application can tell about the files of its snapshots. Called on any thread. */
 public interface SnapshotFormat {
@@ -18,5 +19,19 @@ public interface SnapshotFormat {
    */
   default boolean isVerifiedOnRead(String name) {
     return false;
+  }
+
+  /**
+   * Returns whether this is a <em>shared</em> file: immutable, normally identical on all members,
+   * verified on read, and not needed to load the snapshot. The group may supply it empty or short,
+   * and later write its content in place, so the application must hard-link it.
+   */
+  default boolean isSharedFile(String name, long sizeBytes) {
+    return false;
+  }
+
+  /** Returns a directory outside the replica that may hold shared files under their names. */
+  default Optional<Path> findSharedFileDirectory() {
+    return Optional.empty();
   }
 }

@@ -70,8 +70,10 @@ class RaftHostTest {
   }
 
   private static Member startMember(TlsCluster cluster, int nodeId, int groupId) {
-    ValueListStateMachine stateMachine = new ValueListStateMachine(RaftGroup.FIRST_ENTRY_FORMAT);
     GroupOptions options = cluster.createOptions(nodeId, groupId);
+    ValueListStateMachine stateMachine =
+        new ValueListStateMachine(
+            RaftGroup.FIRST_ENTRY_FORMAT, options.directory().resolve("shared"));
     return new Member(cluster.hosts.get(nodeId).startGroup(options, stateMachine), stateMachine);
   }
 

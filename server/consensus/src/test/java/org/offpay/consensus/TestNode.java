@@ -68,7 +68,8 @@ final class TestNode {
                 () -> OptionalLong.of(gatewayRoundTripMillis)));
     host.setLoadSource(() -> load);
     cluster.network.attachHost(id, host);
-    ValueListStateMachine stateMachine = new ValueListStateMachine(latestEntryFormat);
+    ValueListStateMachine stateMachine =
+        new ValueListStateMachine(latestEntryFormat, directory.resolve("shared"));
     GroupOptions options =
         new GroupOptions(
             GROUP_ID,

@@ -9,12 +9,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.apache.commons.io.FileUtils;
 import org.offpay.io.FileIo;
 
 /** Appends the first 8 bytes of each entry to a list. Snapshots hold one file per 100 values. */
 final class ValueListStateMachine implements ReplicatedStateMachine<ValueListStateMachine.Write> {
   static final int VALUES_PER_FILE = 100;
   private static final String UNREAD_FILE = "archive";
+  static final String SHARED_DIRECTORY = "shared";
 
   static final class Write extends CompletableFuture<Void> implements Proposal {
     @Override
@@ -31,11 +33,16 @@ final class ValueListStateMachine implements ReplicatedStateMachine<ValueListSta
 
   volatile boolean savesUnreadFile;
   volatile boolean hasStalledRead;
+  volatile SharedFileSource sharedFileSource;
+
+  /** Holds the shared files, to which each snapshot links. */
+  final Path sharedDirectory;
 
   private final List<Long> values = new ArrayList<>();
   private final int latestEntryFormat;
 
-  ValueListStateMachine(int latestEntryFormat) {
+  ValueListStateMachine(int latestEntryFormat, Path sharedDirectory) {
+    this.sharedDirectory = sharedDirectory;
     this.latestEntryFormat = latestEntryFormat;
   }
 
@@ -69,6 +76,7 @@ final class ValueListStateMachine implements ReplicatedStateMachine<ValueListSta
   private void writeFiles(Path directory, List<String> lines) {
     try {
       Files.createDirectory(directory);
+      linkFiles(sharedDirectory, directory.resolveSibling(SHARED_DIRECTORY));
       if (savesUnreadFile) {
         Files.writeString(directory.resolveSibling(UNREAD_FILE), "history");
       }
@@ -89,6 +97,8 @@ final class ValueListStateMachine implements ReplicatedStateMachine<ValueListSta
   @Override
   public synchronized void loadSnapshot(Path directory) throws IOException {
     values.clear();
+    FileUtils.deleteDirectory(sharedDirectory.toFile());
+    linkFiles(directory.resolve(SHARED_DIRECTORY), sharedDirectory);
     for (Path file : FileIo.listDirectory(directory.resolve("values"))) {
       Files.readAllLines(file).forEach(line -> values.add(Long.valueOf(line)));
     }
@@ -96,7 +106,25 @@ final class ValueListStateMachine implements ReplicatedStateMachine<ValueListSta
 
   @Override
   public boolean isVerifiedOnRead(String name) {
-    return name.equals(UNREAD_FILE);
+    return name.equals(UNREAD_FILE) || isSharedFile(name, 0);
+  }
+
+  @Override
+  public boolean isSharedFile(String name, long sizeBytes) {
+    return name.startsWith(SHARED_DIRECTORY);
+  }
+
+  @Override
+  public void setSharedFileSource(SharedFileSource source) {
+    sharedFileSource = source;
+  }
+
+  private static void linkFiles(Path source, Path target) throws IOException {
+    if (Files.exists(source)) {
+      for (Path file : FileIo.listDirectory(source)) {
+        Files.createLink(Files.createDirectories(target).resolve(file.getFileName()), file);
+      }
+    }
   }
 
   @Override

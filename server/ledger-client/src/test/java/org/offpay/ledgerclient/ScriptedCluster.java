@@ -170,6 +170,7 @@ public final class ScriptedCluster {
           7,
           6,
           5,
+          0,
           0);
     }
 

@@ -5,6 +5,7 @@ import java.nio.ByteOrder;
 import java.util.Objects;
 import org.offpay.ledger.api.AllowanceTerms;
 import org.offpay.ledger.api.BigEndian;
+import org.offpay.ledger.store.Archive;
 import org.offpay.protocol.PaymentLayout;
 import org.offpay.protocol.WalletId;
 
@@ -34,6 +35,9 @@ final class AllowanceRow {
   private static final int PAYMENT_COORDINATES_OFFSET = PaymentLayout.PAYER_KEY_OFFSET + 1;
 
   private static final int USAGE_HEADER_BYTES = Long.BYTES + 1;
+
+  /** Less than a word, so that the length of a usage row tells whether it has a group. */
+  private static final int USAGE_GROUP_BYTES = 6;
 
   final long wallet;
   final long firstSerial;
@@ -103,8 +107,8 @@ final class AllowanceRow {
   }
 
   /**
-   * Returns the group of its payments in this replica's archive, or {@link #NO_GROUP}. It is not
-   * stored, so a restart starts another.
+   * Returns the group of its payments in the archive, or {@link #NO_GROUP}. Only a shared group is
+   * stored, so a restart replaces any other.
    */
   long getArchiveGroup() {
     return getLong(ARCHIVE_GROUP_OFFSET);
@@ -187,6 +191,7 @@ final class AllowanceRow {
   /**
    * Encodes the deduplication state: the unspent amount, the number of leading full words of the
    * bitmap, and its other words up to the last that is not zero. At most 41 bytes for 200 serials.
+   * A shared archive group follows.
    */
   byte[] encodeUsage() {
     int endWord = countWords(serialCount);
@@ -197,7 +202,13 @@ final class AllowanceRow {
     while (fullWordCount < endWord && getWord(fullWordCount) == -1L) {
       fullWordCount++;
     }
-    byte[] usage = new byte[USAGE_HEADER_BYTES + (endWord - fullWordCount) * Long.BYTES];
+    int groupBytes = getArchiveGroup() >= Archive.FIRST_SHARED_GROUP ? USAGE_GROUP_BYTES : 0;
+    byte[] usage =
+        new byte[USAGE_HEADER_BYTES + (endWord - fullWordCount) * Long.BYTES + groupBytes];
+    if (groupBytes > 0) {
+      // The other fields overwrite its two leading zeros.
+      BigEndian.setLong(usage, usage.length - Long.BYTES, getArchiveGroup());
+    }
     BigEndian.setLong(usage, 0, getUnspent());
     usage[Long.BYTES] = (byte) fullWordCount;
     for (int index = fullWordCount; index < endWord; index++) {
@@ -216,6 +227,10 @@ final class AllowanceRow {
           "a usage row has " + endWord + " bitmap words for " + serialCount + " serials");
     }
     setLong(UNSPENT_OFFSET, decodeUnspent(usage));
+    if ((usage.length - USAGE_HEADER_BYTES) % Long.BYTES == USAGE_GROUP_BYTES) {
+      long lastWord = BigEndian.getLong(usage, usage.length - Long.BYTES);
+      setArchiveGroup(lastWord & ((1L << (USAGE_GROUP_BYTES * Byte.SIZE)) - 1));
+    }
     for (int index = 0; index < endWord; index++) {
       int usageOffset = USAGE_HEADER_BYTES + (index - fullWordCount) * Long.BYTES;
       setWord(index, index < fullWordCount ? -1L : BigEndian.getLong(usage, usageOffset));

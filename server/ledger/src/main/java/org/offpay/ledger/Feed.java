@@ -190,7 +190,7 @@ final class Feed {
   void appendPayment(
       PaymentView payment, AllowanceRow allowance, long packedDecision, boolean isSettled) {
     payment.encodeRecord(packedDecision, paymentRecord);
-    if (allowance.getArchiveGroup() == AllowanceRow.NO_GROUP) {
+    if (allowance.getArchiveGroup() < selectFirstGroup()) {
       allowance.setArchiveGroup(archive.allocateGroup());
     }
     long position = advanceEnd(archive.appendPayment(paymentRecord, allowance.getArchiveGroup()));
@@ -253,7 +253,8 @@ final class Feed {
 
   /** Returns the record of a serial that an unretired allowance has marked as decided. */
   byte[] readDecision(PaymentView payment) {
-    byte[] record = ArchiveQueries.findDecision(archive, payment);
+    long position = archive.findSerial(payment.getPayer(), payment.getSerial());
+    byte[] record = position == Archive.NO_POSITION ? null : archive.awaitRecord(position);
     if (record == null) {
       throw new IllegalStateException(
           "the archive lacks decided serial "
@@ -347,12 +348,22 @@ final class Feed {
   }
 
   private long appendRecord(byte[] record, WalletId wallet, long postingKey) {
+    selectFirstGroup();
     long position = advanceEnd(archive.append(record));
     archive.indexWallet(postingKey, position);
     if (attribution != null) {
       annotateLastRecord(wallet, new EventNote(attribution, "", null));
     }
     return position;
+  }
+
+  /** Prepares the archive for an append, and returns the lowest group that it may go to. */
+  private long selectFirstGroup() {
+    if (!format.isAtLeast(EntryFormat.V6)) {
+      return 0;
+    }
+    archive.startSharedGroups();
+    return Archive.FIRST_SHARED_GROUP;
   }
 
   private long advanceEnd(long position) {

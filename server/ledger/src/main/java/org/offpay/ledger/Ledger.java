@@ -222,7 +222,7 @@ public final class Ledger {
    * Returns the packed decision for each payment that is a copy of a recorded one, and {@link
    * Decision#NONE} for those that must go through the log. Recorded decisions are immutable, so
    * this needs no read index. Once {@code isOverdue}, the remaining lookups give {@link
-   * Decision#DEFERRED}.
+   * Decision#DEFERRED}, as does a record that the replica is still fetching.
    */
   public long[] findStoredDecisions(
       byte[] payments, PaymentScreening screening, BooleanSupplier isOverdue) {
@@ -236,9 +236,17 @@ public final class Ledger {
           isOverdue.getAsBoolean()
                   && callLocked(() -> shard.settlement.isSerialClosed(payment.moveTo(index)))
               ? Decision.DEFERRED
-              : payment.matchDecision(ArchiveQueries.findDecision(archive, payment.moveTo(index)));
+              : findStoredDecision(payment.moveTo(index));
     }
     return decisions;
+  }
+
+  private long findStoredDecision(PaymentView payment) {
+    try {
+      return payment.matchDecision(ArchiveQueries.findDecision(archive, payment));
+    } catch (Archive.UnavailableException e) {
+      return Decision.DEFERRED;
+    }
   }
 
   /** Returns whether the wallet has used the command's sequence, so that it issues nothing new. */

@@ -29,6 +29,7 @@ final class MemoryStore implements RowStore, Archive {
   private final NavigableMap<IndexKey, Long> postings = new TreeMap<>();
   private final List<Long> firstPositionsByGroup = new ArrayList<>();
   private long endPosition;
+  private long firstGroup;
   long visitedSerialCount;
 
   private record IndexKey(long wallet, long number) implements Comparable<IndexKey> {
@@ -49,6 +50,8 @@ final class MemoryStore implements RowStore, Archive {
     copy.serials.putAll(serials);
     copy.postings.putAll(postings);
     copy.endPosition = endPosition;
+    copy.firstPositionsByGroup.addAll(firstPositionsByGroup);
+    copy.firstGroup = firstGroup;
     return copy;
   }
 
@@ -114,13 +117,21 @@ final class MemoryStore implements RowStore, Archive {
   @Override
   public long allocateGroup() {
     firstPositionsByGroup.add(endPosition);
-    return firstPositionsByGroup.size() - 1L;
+    return firstGroup + firstPositionsByGroup.size() - 1L;
+  }
+
+  @Override
+  public void startSharedGroups() {
+    if (firstGroup == 0) {
+      firstGroup = FIRST_SHARED_GROUP;
+      firstPositionsByGroup.clear();
+    }
   }
 
   @Override
   public long appendPayment(byte[] record, long group) {
     long position = append(record);
-    byte[] first = records.get(firstPositionsByGroup.get((int) group));
+    byte[] first = records.get(firstPositionsByGroup.get(Math.toIntExact(group - firstGroup)));
     assertThat(getSharedFields(record)).isEqualTo(getSharedFields(first));
     return position;
   }

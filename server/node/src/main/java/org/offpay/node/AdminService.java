@@ -79,6 +79,7 @@ final class AdminService implements ServiceHandler, AutoCloseable {
     }
     if (replica.getGroup().isExportOnly()
         && (request instanceof AdminRequest.ReadLog
+            || request instanceof AdminRequest.ReadLogRange
             || request instanceof AdminRequest.GetBackupLogIndex)) {
       throw new IllegalArgumentException(
           "shard "
@@ -87,6 +88,16 @@ final class AdminService implements ServiceHandler, AutoCloseable {
     }
     if (request instanceof AdminRequest.ReadLog read) {
       return LogExport.readChunk(replica.getGroup(), read.fromIndex(), executor)
+          .thenApply(Cbor::encode);
+    }
+    if (request instanceof AdminRequest.ReadLogRange read) {
+      return LogExport.readRange(replica.getGroup(), read.fromIndex(), read.lastIndex(), executor)
+          .thenApply(Cbor::encode);
+    }
+    if (request instanceof AdminRequest.ListBackupChecksums list) {
+      return replica
+          .getBackup()
+          .listChecksums(list.epoch(), replica.getGroup(), executor)
           .thenApply(Cbor::encode);
     }
     if (request instanceof AdminRequest.ListBackupFiles list) {

@@ -237,7 +237,21 @@ final class HostedReplicas implements AutoCloseable {
 
   private static ReplicaStatus createFailedStatus(int shard, String detail) {
     return new ReplicaStatus(
-        shard, ReplicaRole.FAILED, 0, null, List.of(), 0, 0, false, List.of(), detail, 0, 0, 0, 0);
+        shard,
+        ReplicaRole.FAILED,
+        0,
+        null,
+        List.of(),
+        0,
+        0,
+        false,
+        List.of(),
+        detail,
+        0,
+        0,
+        0,
+        0,
+        0);
   }
 
   /** Hands over leadership first, so that a planned stop costs clients no election timeout. */

@@ -185,6 +185,11 @@ final class NodeMetrics {
             "damaged.files",
             "Snapshot files that await repair",
             replica -> replica.getRepairCounters().getDamagedFileCount()),
+        addGauge(
+            shard,
+            "missing.bytes",
+            "Archive segments that the replica has yet to fetch",
+            replica -> replica.getStatus().missingBytes()),
         addCounter(
             shard,
             "repairs",

@@ -10,7 +10,7 @@ import org.offpay.ledgerclient.shard.ReplicaStatus;
 class ReadinessTest {
   private static final ReplicaStatus CAUGHT_UP =
       new ReplicaStatus(
-          0, ReplicaRole.FOLLOWER, 1, 0, List.of(), 1, 1, true, List.of(), "", 0, 0, 0, 0);
+          0, ReplicaRole.FOLLOWER, 1, 0, List.of(), 1, 1, true, List.of(), "", 0, 0, 0, 0, 0);
 
   @Test
   void findProblem_placedReplicaHasNotStarted_namesIt() {

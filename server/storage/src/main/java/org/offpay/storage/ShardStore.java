@@ -13,6 +13,7 @@ import org.offpay.ledger.store.RowStore;
 import org.offpay.storage.archive.DiskArchive;
 import org.offpay.storage.archive.IndexSweeper;
 import org.offpay.storage.archive.RecordLog;
+import org.offpay.storage.archive.SegmentSource;
 import org.offpay.storage.engine.BackgroundWriter;
 import org.offpay.storage.engine.Database;
 import org.offpay.storage.engine.DatabaseEnvironment;
@@ -48,7 +49,7 @@ public final class ShardStore implements AutoCloseable {
             directory,
             manifest.archive(),
             limits.archiveChunkRecords(),
-            limits.segmentBytes(),
+            limits.segmentSlotCount(),
             health,
             environment.getReadWatchdog());
     database = new Database(environment, directory.resolve(DATABASE_DIRECTORY), health);
@@ -108,6 +109,11 @@ public final class ShardStore implements AutoCloseable {
       // Has no effect on a store that has been closed meanwhile.
       health.recordFailure("verify the store", e);
     }
+  }
+
+  /** Without a source, a segment that is short or damaged fails the store. Thread-safe. */
+  public void setSegmentSource(SegmentSource source) {
+    records.setSegmentSource(source);
   }
 
   /** Throws {@link StorageException} if a read or a background write has failed. */

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.offpay.storage.archive.SegmentVerifier;
 import org.offpay.storage.engine.CheckpointVerifier;
@@ -21,12 +22,17 @@ public final class SnapshotVerifier {
 
   /** Checks every record and block in {@code directory}, and that its files belong together. */
   public static void verifySnapshot(Path directory) throws IOException {
+    verifySnapshot(directory, Set.of());
+  }
+
+  /** As {@link #verifySnapshot(Path)}, but does not read the files {@code skippedNames}. */
+  public static void verifySnapshot(Path directory, Set<String> skippedNames) throws IOException {
     List<String> names;
     try (Stream<Path> paths = Files.walk(directory)) {
       names =
           paths
               .map(path -> directory.relativize(path).toString())
-              .filter(SnapshotVerifier::isVerifiedOnRead)
+              .filter(name -> isVerifiedOnRead(name) && !skippedNames.contains(name))
               .toList();
     }
     for (String name : names) {
@@ -40,6 +46,29 @@ public final class SnapshotVerifier {
    * Checks the file with the relative path {@code name} in the complete snapshot {@code directory}.
    */
   public static void verifyFile(Path directory, String name) throws IOException {
+    verifyFile(directory, name, 0);
+  }
+
+  /** As {@link #verifyFile(Path, String)}, but the shared files need not have been fetched yet. */
+  public static void verifyFile(Path directory, String name, StoreLimits limits)
+      throws IOException {
+    verifyFile(directory, name, limits.segmentSlotCount());
+  }
+
+  /**
+   * Returns whether all replicas normally have this file, and a store opens without its content.
+   */
+  public static boolean isSharedFile(String name, long sizeBytes, StoreLimits limits) {
+    return SegmentVerifier.isFullSegment(name, sizeBytes, limits.segmentSlotCount());
+  }
+
+  /** Returns whether this is a shared file that only reads of its own records need. */
+  public static boolean isDeferrable(String name, long sizeBytes) {
+    return isSharedFile(name, sizeBytes, StoreLimits.DEFAULT) && SegmentVerifier.holdsBodies(name);
+  }
+
+  private static void verifyFile(Path directory, String name, int fetchedSlotCount)
+      throws IOException {
     if (SegmentVerifier.isSegment(name)) {
       SegmentVerifier.verifySegment(directory.resolve(name));
     } else if (CheckpointVerifier.isTableFile(name)) {
@@ -47,7 +76,8 @@ public final class SnapshotVerifier {
     } else if (name.equals(DATABASE_POINTER)) {
       CheckpointVerifier.verifyManifest(directory.resolve(ShardStore.DATABASE_DIRECTORY));
     } else if (name.equals(SnapshotManifest.FILE_NAME)) {
-      SegmentVerifier.verifyContinuity(directory, SnapshotManifest.readFrom(directory).archive());
+      SegmentVerifier.verifyContinuity(
+          directory, SnapshotManifest.readFrom(directory).archive(), fetchedSlotCount);
     }
   }
 

@@ -6,15 +6,16 @@ package org.offpay.storage;
  * @param rowGenerationBytes the heap size at which a generation of rows is frozen
  * @param indexGenerationEntries the entry count at which a generation of an index is frozen
  * @param archiveChunkRecords the number of records in one write to a segment
- * @param segmentBytes the size at which a segment is sealed; segments are deleted whole
+ * @param segmentSlotCount a segment ends at each multiple of this. Replicas share only segments for
+ *     which it was equal.
  */
 public record StoreLimits(
     long rowGenerationBytes,
     int indexGenerationEntries,
     int archiveChunkRecords,
-    long segmentBytes) {
+    int segmentSlotCount) {
   /** An index generation holds the payments of a whole Raft snapshot interval. */
-  public static final StoreLimits DEFAULT = new StoreLimits(24 << 20, 1_200_000, 4096, 64 << 20);
+  public static final StoreLimits DEFAULT = new StoreLimits(24 << 20, 1_200_000, 4096, 1 << 17);
 
   /** The heap for a replica with the default limits, whose disk may be four generations behind. */
   private static final long DEFAULT_REPLICA_HEAP_BYTES = 256 << 20;
@@ -44,6 +45,6 @@ public record StoreLimits(
         DEFAULT.rowGenerationBytes / divisor,
         DEFAULT.indexGenerationEntries / divisor,
         Math.max(1, DEFAULT.archiveChunkRecords / divisor),
-        DEFAULT.segmentBytes);
+        DEFAULT.segmentSlotCount);
   }
 }

@@ -244,7 +244,7 @@ class ArchiveTest extends StoreFixture {
       verifyRecords(start, start + generationSize);
       assertThat(store.getArchive().read(start - generationSize)).isNull();
       assertThat(sumSizes(latest, ".segment"))
-          .isLessThan(sumSizes(first, ".segment") + 2 * LIMITS.segmentBytes());
+          .isLessThan(sumSizes(first, ".segment") + 2 * (16 << 10));
     }
   }
 
@@ -271,6 +271,83 @@ class ArchiveTest extends StoreFixture {
     assertThat(store.getArchive().read(0)).isNull();
     assertThatThrownBy(() -> store.getArchive().read(1)).hasMessageContaining("segment is missing");
     assertThatThrownBy(store::requireHealthy).isInstanceOf(StorageException.class);
+  }
+
+  @Test
+  void saveSnapshot_differentSnapshotsAndRestarts_giveTheSameSegments() throws IOException {
+    store.getArchive().startSharedGroups();
+    appendRecords(0, 1_050);
+    Path expected = saveSnapshot();
+    closeStore();
+    createStore();
+
+    store.getArchive().startSharedGroups();
+    for (int position = 0; position < 1_050; position += 50) {
+      appendRecords(position, position + 20);
+      saveSnapshot();
+      appendRecords(position + 20, position + 50);
+      restoreSnapshot(saveSnapshot());
+    }
+
+    Path actual = saveSnapshot();
+    assertThat(listFiles(actual, ".segment")).hasSameSizeAs(listFiles(expected, ".segment"));
+    for (Path segment : listFiles(expected, ".segment")) {
+      assertThat(actual.resolve(expected.relativize(segment))).hasSameBinaryContentAs(segment);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 130})
+  void startSharedGroups_afterOtherRecords_keepsBothKinds(int laterCount) throws IOException {
+    appendRecords(0, 150);
+    store.getArchive().startSharedGroups();
+    appendRecords(150, 150 + laterCount);
+    Path snapshot = saveSnapshot();
+    SnapshotVerifier.verifySnapshot(snapshot);
+    restoreSnapshot(snapshot);
+
+    appendRecords(150 + laterCount, 600);
+    snapshot = saveSnapshot();
+    SnapshotVerifier.verifySnapshot(snapshot);
+    restoreSnapshot(snapshot);
+
+    verifyRecords(0, 600);
+    assertThat(store.getArchive().allocateGroup()).isEqualTo(Archive.FIRST_SHARED_GROUP + 450);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"archive-bodies", "archive-extensions"})
+  void read_segmentIsNotFetchedYet_neverAnswersWithoutIt(String directoryName) throws IOException {
+    appendRecords(0, 250);
+    Path snapshot = saveSnapshot();
+    String name = directoryName + "/0000000000000000100.segment";
+    byte[] content = Files.readAllBytes(snapshot.resolve(name));
+    assertThat(SnapshotVerifier.isSharedFile(name, content.length, LIMITS)).isTrue();
+    Files.write(snapshot.resolve(name), new byte[0]);
+    SnapshotVerifier.verifyFile(snapshot, SnapshotManifest.FILE_NAME, LIMITS);
+    assertThatThrownBy(() -> SnapshotVerifier.verifySnapshot(snapshot)).hasMessageContaining(name);
+    restoreSnapshot(snapshot);
+    CompletableFuture<String> urgentName = new CompletableFuture<>();
+    store.setSegmentSource(
+        (requested, file, isUrgent) -> {
+          if (isUrgent) {
+            urgentName.complete(requested);
+          }
+          return true;
+        });
+
+    assertThatThrownBy(() -> store.getArchive().read(150))
+        .isInstanceOf(Archive.UnavailableException.class);
+    appendRecords(250, 500);
+    verifyRecords(200, 500);
+    CompletableFuture<byte[]> awaited =
+        CompletableFuture.supplyAsync(() -> store.getArchive().awaitRecord(150));
+    assertThat(urgentName.join()).isEqualTo(name);
+    Files.write(snapshot.resolve(name), content);
+
+    assertThat(awaited.join()).isEqualTo(createRecord(150));
+    verifyRecords(0, 500);
+    store.requireHealthy();
   }
 
   private void appendRecords(long fromPosition, long toPosition) {

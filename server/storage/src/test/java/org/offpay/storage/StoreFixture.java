@@ -12,14 +12,15 @@ import org.offpay.storage.engine.DatabaseEnvironment;
 
 /** Opens stores with tiny limits, so that a few writes cross generations, chunks and segments. */
 abstract class StoreFixture {
-  static final StoreLimits LIMITS = new StoreLimits(8 << 10, 200, 8, 16 << 10);
+  static final StoreLimits LIMITS = new StoreLimits(8 << 10, 200, 8, 100);
 
   @TempDir Path directory;
   ShardStore store;
-  private DatabaseEnvironment environment = new DatabaseEnvironment();
+  private DatabaseEnvironment environment;
 
   @BeforeEach
   void createStore() throws IOException {
+    environment = new DatabaseEnvironment();
     store = ShardStore.createEmpty(environment, LIMITS, getWorkingDirectory());
   }
 

@@ -12,7 +12,7 @@ class StoreLimitsTest {
   void fitToHeap_moreReplicas_shareTheMemoryOfTen() {
     assertThat(StoreLimits.fitToHeap(0, 10, HEAP_BYTES)).isEqualTo(StoreLimits.DEFAULT);
     assertThat(StoreLimits.fitToHeap(0, 80, HEAP_BYTES))
-        .isEqualTo(new StoreLimits(3 << 20, 150_000, 512, 64 << 20));
+        .isEqualTo(new StoreLimits(3 << 20, 150_000, 512, 1 << 17));
   }
 
   @Test

@@ -10,23 +10,23 @@ import java.util.concurrent.TimeUnit;
  * took {@code t} shows a rate of {@code n / t}. The window is that rate times the shortest round
  * trip plus the permitted delay. Not thread-safe.
  */
-final class TransferWindow {
+public final class TransferWindow {
   static final long QUEUE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final int maxChunkCount;
   private int chunkCount = 1;
   private long minRoundTripNanos = Long.MAX_VALUE;
 
-  TransferWindow(int maxChunkCount) {
+  public TransferWindow(int maxChunkCount) {
     this.maxChunkCount = maxChunkCount;
   }
 
-  int getChunkCount() {
+  public int getChunkCount() {
     return chunkCount;
   }
 
   /** {@code inFlightCount} is the number of unanswered chunks at the request, with this one. */
-  void recordResponse(int inFlightCount, long roundTripNanos) {
+  public void recordResponse(int inFlightCount, long roundTripNanos) {
     minRoundTripNanos = Math.min(minRoundTripNanos, roundTripNanos);
     long permittedNanos = minRoundTripNanos + QUEUE_DELAY_NANOS;
     double targetCount = (double) inFlightCount * permittedNanos / Math.max(1, roundTripNanos);

@@ -84,6 +84,10 @@ public record BackupDirectory(Path path) {
     return bases;
   }
 
+  public Optional<BaseBackup> findLatestBase() throws IOException {
+    return listBases().stream().reduce((older, newer) -> newer);
+  }
+
   public Path getLogDirectory(int shard) {
     return path.resolve("log").resolve("shard-" + shard);
   }
@@ -100,11 +104,14 @@ public record BackupDirectory(Path path) {
             .count();
   }
 
-  /** Downloads a base, which appears only once it is complete. */
+  /**
+   * Downloads what the latest base lacks into a new one, which appears only once it is complete.
+   */
   public BaseBackup addBase(ClusterAdmin admin) throws IOException {
     Path staging = clearStagingDirectory();
     try {
-      BackupManifest manifest = BackupWriter.writeBase(admin, staging);
+      BackupManifest manifest =
+          BackupWriter.writeBase(admin, staging, findLatestBase().orElse(null));
       Path base =
           path.resolve(
               BASE_PREFIX + BASE_TIME.format(Instant.ofEpochMilli(manifest.startedAtMillis())));

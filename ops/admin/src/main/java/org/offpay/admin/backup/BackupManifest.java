@@ -1,16 +1,19 @@
 package org.offpay.admin.backup;
 
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.zip.CRC32C;
-import org.apache.commons.io.FileUtils;
+import org.jspecify.annotations.Nullable;
 import org.offpay.cluster.config.ConfigCodec;
 import org.offpay.crypto.keyring.KeyRingDocument;
 import org.offpay.io.Checksums;
 import org.offpay.io.CorruptStorageException;
 import org.offpay.io.DurableFiles;
+import org.offpay.io.FileChecksum;
 import org.offpay.ledger.api.query.SnapshotTotals;
 
 /**
@@ -36,13 +39,36 @@ public record BackupManifest(
   /** One shard's state, which reflects exactly the feed records before {@code feedPosition}. */
   public record ShardBackup(long feedPosition, List<BackupFile> files) {}
 
-  /** A file in a shard's directory. */
-  public record BackupFile(String name, long sizeBytes, long crc32c) {
+  /**
+   * A file in a shard's directory.
+   *
+   * @param crc32 the other half of its {@link FileChecksum}; null before release 0.8.0
+   */
+  public record BackupFile(
+      String name,
+      long sizeBytes,
+      long crc32c,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long crc32) {
     /** Describes the file {@code name} as it is on disk. */
     static BackupFile readFile(Path shardDirectory, String name) throws IOException {
       Path file = resolveFile(shardDirectory, name);
+      return create(name, Files.size(file), FileChecksum.computeValue(file));
+    }
+
+    static BackupFile create(String name, long sizeBytes, long checksum) {
       return new BackupFile(
-          name, Files.size(file), FileUtils.checksum(file.toFile(), new CRC32C()).getValue());
+          name, sizeBytes, checksum >>> Integer.SIZE, Integer.toUnsignedLong((int) checksum));
+    }
+
+    /** Returns its {@link FileChecksum}. {@code crc32} must not be null. */
+    public long combineChecksums() {
+      return (crc32c << Integer.SIZE) | requireNonNull(crc32);
+    }
+
+    boolean matches(BackupFile actual) {
+      return sizeBytes == actual.sizeBytes
+          && crc32c == actual.crc32c
+          && (crc32 == null || crc32.equals(actual.crc32));
     }
   }
 
@@ -70,7 +96,8 @@ public record BackupManifest(
     return new BackupFile(
         FILE_NAME,
         content.length,
-        Integer.toUnsignedLong(Checksums.computeCrc32c(content, 0, content.length)));
+        Integer.toUnsignedLong(Checksums.computeCrc32c(content, 0, content.length)),
+        null);
   }
 
   static Path getShardDirectory(Path backupDirectory, int shardId) {

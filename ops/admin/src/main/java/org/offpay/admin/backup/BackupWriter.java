@@ -10,14 +10,20 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.commons.io.FileUtils;
+import org.jspecify.annotations.Nullable;
 import org.offpay.admin.ClusterAdmin;
 import org.offpay.admin.KeyOperations;
 import org.offpay.admin.backup.BackupManifest.BackupFile;
@@ -35,6 +41,7 @@ import org.offpay.ledger.api.query.ShardState;
 import org.offpay.ledger.api.query.SnapshotSummary;
 import org.offpay.ledgerclient.LedgerClient;
 import org.offpay.ledgerclient.LedgerSnapshot;
+import org.offpay.ledgerclient.admin.BackupChecksums;
 import org.offpay.ledgerclient.admin.BackupListing;
 import org.offpay.ledgerclient.admin.NodeAdminClient;
 import org.offpay.ledgerclient.shard.NodeStatus;
@@ -45,7 +52,10 @@ import org.offpay.transport.Futures;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Downloads every shard's state at one snapshot cut, while settlement continues. */
+/**
+ * Downloads every shard's state at one snapshot cut, while settlement continues. Files that an
+ * earlier base holds are linked instead.
+ */
 public final class BackupWriter {
   private static final Logger LOGGER = LoggerFactory.getLogger(BackupWriter.class);
   private static final int MAX_CUT_ATTEMPTS = 10;
@@ -55,6 +65,7 @@ public final class BackupWriter {
   private final ClusterAdmin admin;
   private final LedgerClient ledger;
   private final Path outputDirectory;
+  private final ReusableFiles reusableFiles;
 
   /** By shard id, the node from which the shard is downloaded. */
   private final List<NodeAdminClient> sources = new ArrayList<>();
@@ -66,7 +77,18 @@ public final class BackupWriter {
 
   private record Replica(int shardId, int nodeId) {}
 
-  private BackupWriter(ClusterAdmin admin, Path outputDirectory) {
+  /** A shard's listed files, and those among them that need no download, by name. */
+  private record ShardFiles(List<BackupListing.Entry> entries, Map<String, BackupFile> reused) {
+    List<RemoteFile> listDownloads() {
+      return entries.stream()
+          .filter(entry -> !reused.containsKey(entry.name()))
+          .map(entry -> new RemoteFile(entry.name(), entry.sizeBytes()))
+          .toList();
+    }
+  }
+
+  private BackupWriter(ClusterAdmin admin, Path outputDirectory, ReusableFiles reusableFiles) {
+    this.reusableFiles = reusableFiles;
     this.admin = admin;
     this.ledger = admin.getLedger();
     this.outputDirectory = outputDirectory;
@@ -75,19 +97,29 @@ public final class BackupWriter {
   /** Writes a backup to an absent or empty directory. */
   public static BackupManifest writeBackup(ClusterAdmin admin, Path outputDirectory)
       throws IOException {
-    return writeFiles(admin, outputDirectory, false);
+    return writeBackup(admin, outputDirectory, null);
+  }
+
+  /**
+   * As {@link #writeBackup(ClusterAdmin, Path)}, but downloads only what {@code previous} lacks.
+   */
+  public static BackupManifest writeBackup(
+      ClusterAdmin admin, Path outputDirectory, @Nullable BaseBackup previous) throws IOException {
+    return writeFiles(admin, outputDirectory, previous, false);
   }
 
   /** Writes a backup that saved logs can continue. */
-  static BackupManifest writeBase(ClusterAdmin admin, Path outputDirectory) throws IOException {
-    return writeFiles(admin, outputDirectory, true);
+  static BackupManifest writeBase(
+      ClusterAdmin admin, Path outputDirectory, @Nullable BaseBackup previous) throws IOException {
+    return writeFiles(admin, outputDirectory, previous, true);
   }
 
-  private static BackupManifest writeFiles(ClusterAdmin admin, Path outputDirectory, boolean hasLog)
+  private static BackupManifest writeFiles(
+      ClusterAdmin admin, Path outputDirectory, @Nullable BaseBackup previous, boolean hasLog)
       throws IOException {
     ClusterProvisioner.requireEmpty(outputDirectory);
     DurableFiles.createDirectories(outputDirectory);
-    BackupWriter writer = new BackupWriter(admin, outputDirectory);
+    BackupWriter writer = new BackupWriter(admin, outputDirectory, new ReusableFiles(previous));
     int failureCount = 0;
     while (true) {
       try {
@@ -147,7 +179,8 @@ public final class BackupWriter {
     if (snapshot.shards().size() != sources.size()) {
       throw new IllegalStateException("shards were added during the backup: repeat it");
     }
-    requireFreeSpace(snapshot.epoch());
+    List<ShardFiles> files = callAllShards(shard -> listFiles(shard, snapshot.epoch()));
+    requireFreeSpace(files);
     if (hasLog) {
       writeLogPosition(snapshot);
     }
@@ -159,7 +192,7 @@ public final class BackupWriter {
             shard ->
                 new ShardBackup(
                     snapshot.shards().get(shard).feedPosition(),
-                    downloadShard(shard, snapshot.epoch())));
+                    downloadShard(shard, snapshot.epoch(), files.get(shard))));
     // Read after the cut, so that it has the key of every receipt in the backup.
     KeyRingDocument keyRing = new KeyOperations(admin).fetchDocument();
     BackupManifest manifest =
@@ -209,11 +242,11 @@ public final class BackupWriter {
   }
 
   /** A download that fills the volume would also fail the writes of a follower's log. */
-  private void requireFreeSpace(long epoch) throws IOException {
+  private void requireFreeSpace(List<ShardFiles> files) throws IOException {
     long sizeBytes =
-        callAllShards(shard -> sources.get(shard).listBackupFiles(shard, epoch)).stream()
-            .flatMap(listing -> listing.files().stream())
-            .mapToLong(BackupListing.Entry::sizeBytes)
+        files.stream()
+            .flatMap(shard -> shard.listDownloads().stream())
+            .mapToLong(RemoteFile::sizeBytes)
             .sum();
     long requiredBytes = sizeBytes + sizeBytes / 10;
     long freeBytes = outputDirectory.toFile().getUsableSpace();
@@ -261,14 +294,32 @@ public final class BackupWriter {
     return ledger.getSnapshots().readSnapshot(epoch).join();
   }
 
-  private List<BackupFile> downloadShard(int shardId, long epoch) throws IOException {
+  private CompletableFuture<ShardFiles> listFiles(int shard, long epoch) {
+    NodeAdminClient source = sources.get(shard);
+    return source
+        .listBackupFiles(shard, epoch)
+        .thenCombine(
+            source
+                .listBackupChecksums(shard, epoch)
+                .exceptionally(earlierRelease -> new BackupChecksums(Map.of())),
+            (listing, known) -> {
+              Map<String, BackupFile> reused = new HashMap<>();
+              for (BackupListing.Entry entry : listing.files()) {
+                Optional.ofNullable(known.checksums().get(entry.name()))
+                    .map(checksum -> BackupFile.create(entry.name(), entry.sizeBytes(), checksum))
+                    .filter(file -> reusableFiles.contains(shard, file))
+                    .ifPresent(file -> reused.put(file.name(), file));
+              }
+              return new ShardFiles(listing.files(), reused);
+            });
+  }
+
+  private List<BackupFile> downloadShard(int shardId, long epoch, ShardFiles listed)
+      throws IOException {
     Path directory = BackupManifest.getShardDirectory(outputDirectory, shardId);
-    List<BackupFile> files = new ArrayList<>();
+    List<BackupFile> files = new ArrayList<>(listed.reused().values());
     NodeAdminClient source = sources.get(shardId);
-    List<RemoteFile> remoteFiles =
-        source.listBackupFiles(shardId, epoch).join().files().stream()
-            .map(entry -> new RemoteFile(entry.name(), entry.sizeBytes()))
-            .toList();
+    List<RemoteFile> remoteFiles = listed.listDownloads();
     try (BulkDownload download =
         new BulkDownload(
             remoteFiles,
@@ -281,8 +332,18 @@ public final class BackupWriter {
         files.add(BackupFile.readFile(directory, file.name()));
       }
     }
+    Set<Path> linkDirectories = new HashSet<>();
+    for (BackupFile file : listed.reused().values()) {
+      Path target = BackupManifest.resolveFile(directory, file.name());
+      reusableFiles.reuseFile(shardId, file, target);
+      linkDirectories.add(target.getParent());
+    }
+    for (Path linkDirectory : linkDirectories) {
+      DurableFiles.sync(linkDirectory);
+    }
+    files.sort(Comparator.comparing(BackupFile::name));
     try {
-      SnapshotVerifier.verifySnapshot(directory);
+      SnapshotVerifier.verifySnapshot(directory, listed.reused().keySet());
     } catch (CorruptStorageException e) {
       int nodeId = sources.get(shardId).getNodeId();
       LOGGER.error(

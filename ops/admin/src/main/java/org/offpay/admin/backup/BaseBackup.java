@@ -3,7 +3,10 @@ package org.offpay.admin.backup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.offpay.admin.backup.BackupManifest.BackupFile;
 import org.offpay.crypto.keyring.KeyRing;
@@ -69,18 +72,36 @@ public record BaseBackup(Path directory, BackupManifest manifest, @Nullable LogP
 
   /** Reads every file, and throws for the first that is damaged. */
   public void verifyFiles() throws IOException {
-    for (int shard = 0; shard < manifest.shards().size(); shard++) {
-      Path shardDirectory = getShardDirectory(shard);
-      for (BackupFile expected : manifest.shards().get(shard).files()) {
-        if (!BackupFile.readFile(shardDirectory, expected.name()).equals(expected)) {
-          throw new IOException(
-              shardDirectory.resolve(expected.name())
-                  + " is damaged: its size or checksum differs from "
-                  + BackupManifest.FILE_NAME);
-        }
+    verifyFiles(file -> false);
+  }
+
+  /** As {@link #verifyFiles()}, but checks only the size of a file that {@code isSkipped}. */
+  public void verifyFiles(Predicate<BackupFile> isSkipped) throws IOException {
+    ShardTasks.runAll(
+        manifest.shards().size(),
+        Runtime.getRuntime().availableProcessors(),
+        shard -> {
+          verifyShard(shard, isSkipped);
+          return shard;
+        });
+  }
+
+  private void verifyShard(int shard, Predicate<BackupFile> isSkipped) throws IOException {
+    Path shardDirectory = getShardDirectory(shard);
+    Set<String> skippedNames = new HashSet<>();
+    for (BackupFile expected : manifest.shards().get(shard).files()) {
+      if (isSkipped.test(expected)
+          && Files.size(BackupManifest.resolveFile(shardDirectory, expected.name()))
+              == expected.sizeBytes()) {
+        skippedNames.add(expected.name());
+      } else if (!expected.matches(BackupFile.readFile(shardDirectory, expected.name()))) {
+        throw new IOException(
+            shardDirectory.resolve(expected.name())
+                + " is damaged: its size or checksum differs from "
+                + BackupManifest.FILE_NAME);
       }
-      // An earlier release computed those checksums over whatever a node sent.
-      SnapshotVerifier.verifySnapshot(shardDirectory);
     }
+    // An earlier release computed those checksums over whatever a node sent.
+    SnapshotVerifier.verifySnapshot(shardDirectory, skippedNames);
   }
 }

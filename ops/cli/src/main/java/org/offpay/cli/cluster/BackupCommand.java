@@ -3,10 +3,12 @@ package org.offpay.cli.cluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 import org.offpay.admin.ClusterAdmin;
 import org.offpay.admin.backup.BackupDirectory;
 import org.offpay.admin.backup.BackupManifest;
 import org.offpay.admin.backup.BackupWriter;
+import org.offpay.admin.backup.BaseBackup;
 import org.offpay.admin.backup.restore.BackupContent;
 import org.offpay.admin.backup.restore.BackupVerifier;
 import org.offpay.cli.common.ClusterOption;
@@ -27,11 +29,24 @@ public final class BackupCommand {
   void createBackup(
       @Parameters(paramLabel = "BACKUP", description = "A new or empty directory.")
           Path backupDirectory,
+      @Option(
+              names = "--previous",
+              paramLabel = "BACKUP",
+              description =
+                  "An earlier backup on the same volume. Its unchanged files are hard-linked instead of downloaded, and it can be deleted afterwards.")
+          @Nullable Path previousDirectory,
       @Mixin ClusterOption cluster,
       @Mixin OutputOption output)
       throws IOException {
+    BaseBackup previous =
+        previousDirectory == null
+            ? null
+            : new BackupDirectory(previousDirectory)
+                .findLatestBase()
+                .orElseThrow(
+                    () -> new IOException(previousDirectory + " holds no complete backup"));
     try (ClusterAdmin admin = cluster.connectAdmin()) {
-      BackupManifest manifest = BackupWriter.writeBackup(admin, backupDirectory);
+      BackupManifest manifest = BackupWriter.writeBackup(admin, backupDirectory, previous);
       output.printResult(
           manifest,
           "Backed up "

@@ -1,6 +1,7 @@
 package org.offpay.cli.cluster;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.OffsetDateTime;
@@ -14,6 +15,7 @@ import org.offpay.admin.backup.restore.RestoreOptions;
 import org.offpay.cli.common.DurationText;
 import org.offpay.cli.common.OutputOption;
 import org.offpay.cluster.config.ClusterConfig;
+import org.offpay.cluster.config.FileNames;
 import org.offpay.cluster.config.Topology;
 import org.offpay.node.NodeServer;
 import picocli.CommandLine.Command;
@@ -30,6 +32,12 @@ final class BackupRestoreCommand implements Callable<Integer> {
       Restored %s
       %s
       Each node's data is in node-N/data; move it if you use --data-directory.
+      """;
+  private static final String ARCHIVE_TEXT =
+      """
+      The nodes settle at once, and copy the old archive from the path in node-N/data/archive-source.
+      Mount or copy the backup there on at least one replica of each shard, or edit that file.
+      Keep the backup until 'offpay status' is healthy.
       """;
   private static final String REHEARSAL_TEXT =
       """
@@ -128,7 +136,13 @@ final class BackupRestoreCommand implements Callable<Integer> {
   }
 
   private String describeRestore(ClusterDirectory directory, BackupContent content) {
-    return (DEPLOYMENT_TEXT + (isRehearsal ? REHEARSAL_TEXT : RECOVERY_TEXT))
+    boolean hasDeferredArchive =
+        directory.listServers().stream()
+            .map(server -> directory.getServerDirectory(server).resolve(FileNames.DATA_DIRECTORY))
+            .anyMatch(data -> Files.exists(data.resolve(FileNames.ARCHIVE_SOURCE)));
+    return (DEPLOYMENT_TEXT
+            + (hasDeferredArchive ? ARCHIVE_TEXT : "")
+            + (isRehearsal ? REHEARSAL_TEXT : RECOVERY_TEXT))
         .formatted(
             BackupCommand.describeLedger(
                 content.totals(),

@@ -16,6 +16,9 @@ public final class FileNames {
   /** In a node's data directory and in a continuous backup: copies of undecided packets. */
   public static final String PACKET_COPY_DIRECTORY = "packet-copies";
 
+  /** In a restored node's data directory: the path of the base that holds the old archive. */
+  public static final String ARCHIVE_SOURCE = "archive-source";
+
   /** PKCS#8 private key and its certificate in one file, so that one rename replaces both. */
   public static final String TLS_IDENTITY = "tls-identity.pem";
 

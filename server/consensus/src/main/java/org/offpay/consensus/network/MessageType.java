@@ -15,7 +15,8 @@ public enum MessageType {
   FIND_SNAPSHOT(9),
   REPORT_DELAYS(10),
   /** Concerns the node, not one group. */
-  REPORT_LOAD(11);
+  REPORT_LOAD(11),
+  COUNT_MISSING_BYTES(28);
 
   private static final MessageType[] TYPES = values();
 

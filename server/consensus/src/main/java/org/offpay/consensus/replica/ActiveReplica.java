@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -36,6 +37,7 @@ import org.offpay.consensus.recovery.MemberReport;
 import org.offpay.consensus.recovery.RecoveryRounds;
 import org.offpay.consensus.recovery.StateQuery;
 import org.offpay.consensus.recovery.VoteStore;
+import org.offpay.consensus.snapshot.SnapshotIntegrity;
 import org.offpay.ledgerclient.shard.ReplicaRole;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -99,11 +101,12 @@ final class ActiveReplica<P extends Proposal> {
   void start(Members initialMembers, Membership desired) throws IOException {
     members = initialMembers;
     MessageSender sender =
-        new OutboundMessages(context, electionFilter, followers, health, storage.getLogStorage());
+        new OutboundMessages(context, electionFilter, followers, health, storage);
     JraftOptions options =
         new JraftOptions(sender, context.messageThread(), this::hasQuorumRespondedWithin, health);
     options.setServiceFactory(storage);
     options.setFsm(driver);
+    stateMachine.setSharedFileSource(storage.getFetcher());
     options.setInitialConf(new Configuration(initialMembers.getCurrentPeers()));
     node.start(options);
     if (desired.getPreferredLeaderId() != context.host().nodeId()) {
@@ -145,9 +148,12 @@ final class ActiveReplica<P extends Proposal> {
     if (isLeader()) {
       reconciler.reconcileMembers(members, desired);
     }
-    if (isLeader() && storage.getIntegrity().hasDamage()) {
-      balancer.resignLeadership("its snapshot is damaged");
+    if (isLeader() && !storage.getIntegrity().isComplete()) {
+      balancer.resignLeadership("its snapshot is damaged or incomplete");
     }
+    storage
+        .getFetcher()
+        .startIfDue(this::listSourceIds, context.workers(), context.failureHandler());
     storage.getSnapshots().releaseExpiredLeases();
     long snapshotIndex = storage.getSnapshots().getLastEntryId().index();
     snapshots.checkTriggers(
@@ -215,6 +221,14 @@ final class ActiveReplica<P extends Proposal> {
     return health.getSyncMillis();
   }
 
+  /** Returns the members from which to fetch files. The leader has most to do, so it is last. */
+  List<Integer> listSourceIds() {
+    OptionalInt leaderId = getLeaderId();
+    return members.getAllIds().stream()
+        .sorted(Comparator.comparing(nodeId -> leaderId.equals(OptionalInt.of(nodeId))))
+        .toList();
+  }
+
   int getCommonEntryFormat() {
     int format = latestEntryFormat;
     if (storage.getVotes().getTerm() >= RecoveryRounds.EXPORT_ONLY_TERM) {
@@ -264,7 +278,7 @@ final class ActiveReplica<P extends Proposal> {
                   isCaughtUp()
                       && balancer.acceptsLeadership()
                       && context.isHostReady().getAsBoolean()
-                      && !storage.getIntegrity().hasDamage();
+                      && storage.getIntegrity().isComplete();
               return new RaftResponse(
                       getAppliedIndex(), acceptsLeadership, latestEntryFormat, message)
                   .encode();
@@ -311,7 +325,8 @@ final class ActiveReplica<P extends Proposal> {
         List.of(),
         slowness,
         describeProblem(slowness),
-        health.getSyncMillis());
+        health.getSyncMillis(),
+        storage.getIntegrity().countMissingBytes());
   }
 
   private String describeProblem(Optional<Slowness> slowness) {
@@ -327,7 +342,9 @@ final class ActiveReplica<P extends Proposal> {
     if (watchdog.isStalled(0)) {
       return "it leads, but has applied no entry for " + watchdog.getStallMillis() / 1_000 + " s";
     }
-    String damage = storage.getIntegrity().describeDamage();
+    SnapshotIntegrity integrity = storage.getIntegrity();
+    String damage =
+        integrity.hasDamage() ? integrity.describeDamage() : integrity.describeMissingFiles();
     return slowness
         .filter(unused -> damage.isEmpty())
         .map(cause -> "avoided as leader, because " + cause.getDescription())

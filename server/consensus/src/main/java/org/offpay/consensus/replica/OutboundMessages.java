@@ -9,9 +9,12 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.google.protobuf.Message;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.offpay.consensus.health.ReplicaHealth;
 import org.offpay.consensus.health.TransmissionAllowance;
@@ -20,25 +23,31 @@ import org.offpay.consensus.leader.FollowerProgress;
 import org.offpay.consensus.leader.Followers;
 import org.offpay.consensus.log.JraftLogStorage;
 import org.offpay.consensus.network.MessageType;
+import org.offpay.consensus.snapshot.SnapshotStore;
 import org.offpay.transport.RpcException;
 
 /** Sends the library's requests, filters them, and notes what the responses say of followers. */
 final class OutboundMessages implements MessageSender {
+  /** Only bounds the life of a call. A lack of progress ends an installation much earlier. */
+  private static final long MAX_INSTALL_MILLIS = TimeUnit.DAYS.toMillis(7);
+
   private final ReplicaContext context;
   private final ElectionFilter electionFilter;
   private final Followers followers;
   private final ReplicaHealth health;
   private final JraftLogStorage log;
+  private final SnapshotStore snapshots;
 
   OutboundMessages(
       ReplicaContext context,
       ElectionFilter electionFilter,
       Followers followers,
       ReplicaHealth health,
-      JraftLogStorage log) {
+      ReplicaStorage storage) {
     this.health = health;
     this.context = context;
-    this.log = log;
+    log = storage.getLogStorage();
+    snapshots = storage.getSnapshots();
     this.electionFilter = electionFilter;
     this.followers = followers;
   }
@@ -87,6 +96,14 @@ final class OutboundMessages implements MessageSender {
     if (type == null) {
       return CompletableFuture.failedFuture(createSuppressionError(request));
     }
+    if (type == MessageType.INSTALL_SNAPSHOT) {
+      CompletableFuture<ByteBuffer> response =
+          context.channel().sendProtobuf(peerId, type, request, MAX_INSTALL_MILLIS);
+      failWithoutProgress(
+          response, sinceNanos -> snapshots.hasReadSince(peerId, sinceNanos), timeoutMillis);
+      return response.thenApply(
+          body -> inspectResponse(peerId, request, RaftResponse.decode(type, body)));
+    }
     // The library's timeouts assume a fast disk and link, and it discards a later response.
     long allowanceMillis = 2 * health.getRequestMillis(peerId);
     TransmissionAllowance transmission = health.getTransmission();
@@ -100,6 +117,24 @@ final class OutboundMessages implements MessageSender {
         .sendProtobuf(peerId, type, request, timeoutMillis + allowanceMillis)
         .whenComplete((body, error) -> transmission.addUnansweredBytes(peerId, -dataBytes))
         .thenApply(body -> inspectResponse(peerId, request, RaftResponse.decode(type, body)));
+  }
+
+  /** Fails {@code response} after the first interval of {@code timeoutMillis} without progress. */
+  static void failWithoutProgress(
+      CompletableFuture<?> response, LongPredicate hasProgressedSince, long timeoutMillis) {
+    long startNanos = System.nanoTime();
+    CompletableFuture.delayedExecutor(timeoutMillis, TimeUnit.MILLISECONDS, Runnable::run)
+        .execute(
+            () -> {
+              if (!response.isDone() && hasProgressedSince.test(startNanos)) {
+                failWithoutProgress(response, hasProgressedSince, timeoutMillis);
+              } else {
+                response.completeExceptionally(
+                    new RpcException(
+                        RpcException.Reason.TIMEOUT,
+                        "the follower has read no snapshot file for " + timeoutMillis + " ms"));
+              }
+            });
   }
 
   /** Returns null for a request that must not be sent. */

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
@@ -225,6 +226,13 @@ public final class Replica<P extends Proposal> implements RaftGroup<P> {
   }
 
   @Override
+  public Map<String, Long> findChecksums(Path directory) {
+    return findRunning().isEmpty()
+        ? Map.of()
+        : startup.getStorage().getSnapshots().findChecksums(directory);
+  }
+
+  @Override
   public Optional<RecoveryConsent> findAwaitedConsent() {
     return Optional.ofNullable(startup.getProgress().consent());
   }
@@ -390,7 +398,8 @@ public final class Replica<P extends Proposal> implements RaftGroup<P> {
         awaitedNodeIds,
         Optional.empty(),
         detail,
-        /* syncMillis= */ 0);
+        /* syncMillis= */ 0,
+        /* missingBytes= */ 0);
   }
 
   private ReplicaUnavailableException createNotLeaderError() {

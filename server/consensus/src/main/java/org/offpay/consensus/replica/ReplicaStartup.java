@@ -78,7 +78,7 @@ final class ReplicaStartup implements Closeable {
     if (members.isPresent()) {
       getRestarts().deleteShutdownRecord();
       getStorage().clearLossEvidence();
-      repairSnapshot(members.get(), cause.isPresent() || getStorage().hasFailureMarker());
+      repairSnapshot(members.get(), cause.isPresent());
     }
     progress = createProgress("it is loading its snapshot");
     return members;
@@ -129,19 +129,20 @@ final class ReplicaStartup implements Closeable {
   }
 
   /** Returns once the snapshot may be loaded, or the replica has been stopped. */
-  private void repairSnapshot(Members members, boolean verifiesAllFiles) throws IOException {
+  private void repairSnapshot(Members members, boolean isRecovery) throws IOException {
     if (getStorage().getReplacer().hasPrefetchedSnapshot() && replaceSnapshot(members)) {
       return;
     }
     SnapshotIntegrity integrity = getStorage().getIntegrity();
     progress = createProgress("it is verifying its snapshot");
-    if (verifiesAllFiles) {
-      integrity.verifyFiles(integrity.listFiles());
-    } else {
-      integrity.verifyNewestFiles();
+    integrity.verifyNewestFiles();
+    if (getStorage().hasFailureMarker()) {
+      integrity.verifyUnsharedFiles();
+    } else if (isRecovery) {
+      integrity.verifyUncheckedFiles();
     }
-    getStorage().setFailureMarker(integrity.hasDamage());
-    while (integrity.hasDamage() && !stopRequest.isDone()) {
+    getStorage().setFailureMarker(integrity.hasUnsharedDamage());
+    while (integrity.hasUnsharedDamage() && !stopRequest.isDone()) {
       progress = createProgress(integrity.describeDamage());
       // If neither repair works, the replica still serves what is intact, and the scrubber retries.
       if (replaceSnapshot(members) || repairFromParity() || integrity.isLoadable()) {
@@ -177,7 +178,7 @@ final class ReplicaStartup implements Closeable {
     context.repairCounters().recordRepair();
     logger.info(
         "The replica of group {} has replaced its damaged snapshot", context.options().groupId());
-    repairSnapshot(members, /* verifiesAllFiles= */ false);
+    repairSnapshot(members, /* isRecovery= */ false);
     return true;
   }
 

@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.IOUtils;
@@ -33,6 +34,7 @@ import org.offpay.consensus.recovery.MemberReport;
 import org.offpay.consensus.recovery.RecoveryRecord;
 import org.offpay.consensus.recovery.VoteStore;
 import org.offpay.consensus.snapshot.JraftSnapshotStorage;
+import org.offpay.consensus.snapshot.SharedFileFetcher;
 import org.offpay.consensus.snapshot.SnapshotIntegrity;
 import org.offpay.consensus.snapshot.SnapshotReplacer;
 import org.offpay.consensus.snapshot.SnapshotStore;
@@ -62,6 +64,7 @@ public final class ReplicaStorage implements JRaftServiceFactory, Closeable {
   private final SnapshotStore snapshots;
   private final SnapshotIntegrity integrity;
   private final SnapshotReplacer replacer;
+  private final SharedFileFetcher fetcher;
   private final SegmentedLog log;
   private final LogTailFile tailFile;
   private final RecoveryRecord record;
@@ -82,7 +85,16 @@ public final class ReplicaStorage implements JRaftServiceFactory, Closeable {
             failureHandler);
     snapshots.load();
     integrity = new SnapshotIntegrity(snapshots);
-    replacer = new SnapshotReplacer(snapshots, integrity, context.channel(), context.stopRequest());
+    integrity.findMissingFiles();
+    CompletableFuture<?> cancellation =
+        context
+            .stopRequest()
+            .thenCompose(
+                stop -> CompletableFuture.failedFuture(new IOException("the replica has stopped")));
+    replacer = new SnapshotReplacer(snapshots, integrity, context.channel(), cancellation);
+    fetcher =
+        new SharedFileFetcher(
+            snapshots, integrity, context.channel(), cancellation, context.repairCounters());
     long segmentBytes =
         Math.min(options.snapshotLogBytes() / SEGMENTS_PER_SNAPSHOT, MAX_SEGMENT_BYTES);
     log = new SegmentedLog(directory.resolve("log"), segmentBytes, disk);
@@ -152,6 +164,10 @@ public final class ReplicaStorage implements JRaftServiceFactory, Closeable {
     return replacer;
   }
 
+  SharedFileFetcher getFetcher() {
+    return fetcher;
+  }
+
   SegmentedLog getLog() {
     return log;
   }
@@ -168,7 +184,7 @@ public final class ReplicaStorage implements JRaftServiceFactory, Closeable {
     return logStorage;
   }
 
-  /** The marker makes a start verify every file. */
+  /** The marker makes a start verify every file that is not shared. */
   void setFailureMarker(boolean hasFailed) throws IOException {
     record.setFailureMarker(hasFailed);
   }
@@ -215,6 +231,7 @@ public final class ReplicaStorage implements JRaftServiceFactory, Closeable {
         integrity,
         context.channel(),
         context.workers(),
+        () -> getDurableTail().equals(EntryId.NONE),
         record::setSnapshotTail,
         context.failureHandler());
   }

@@ -67,7 +67,13 @@ final class RequestRouter {
     }
     return switch (header.type()) {
       case READ_MANIFEST, READ_CHUNK, VERIFY_FILE, FIND_SNAPSHOT ->
-          serveSnapshot(header.type(), body, active);
+          serveSnapshot(header, body, active);
+      case COUNT_MISSING_BYTES -> {
+        startup.getStorage().getFetcher().addLeavingNode(header.senderId());
+        long byteCount = startup.getStorage().getIntegrity().countBytesToFetch();
+        yield CompletableFuture.completedFuture(
+            ByteBuffer.allocate(Long.BYTES).putLong(0, byteCount));
+      }
       case REPORT_DELAYS ->
           CompletableFuture.completedFuture(active.answerProbe(header.senderId()));
       default -> active.handleMessage(header, body);
@@ -75,13 +81,14 @@ final class RequestRouter {
   }
 
   private CompletableFuture<ByteBuffer> serveSnapshot(
-      MessageType type, ByteBuf body, ActiveReplica<?> active) {
+      RequestHeader header, ByteBuf body, ActiveReplica<?> active) {
+    startup.getStorage().getSnapshots().recordRead(header.senderId());
     ByteBuffer request = ByteBuffer.wrap(ByteBufUtil.getBytes(body));
     SnapshotServer server =
         new SnapshotServer(
             startup.getStorage().getSnapshots(), startup.getStorage().getIntegrity());
     return CompletableFuture.supplyAsync(
-        () -> server.answerRequest(type, request, () -> active.takeSnapshot().join()),
+        () -> server.answerRequest(header.type(), request, () -> active.takeSnapshot().join()),
         context.workers());
   }
 }

@@ -14,8 +14,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Reads a running replica's files again and again on its own thread, and repairs them: the vote and
- * the manifest from memory, the log by compacting it, and the snapshot from another member or,
- * failing that, from parity.
+ * the manifest from memory, the log by compacting it, and a shared file or the whole snapshot from
+ * another member or, failing that, from parity.
  */
 final class Scrubber {
   private static final Logger logger = LoggerFactory.getLogger(Scrubber.class);
@@ -109,6 +109,10 @@ final class Scrubber {
   private void repairSnapshotIfDue() throws IOException {
     long startNanos = System.nanoTime();
     if (!integrity.hasDamage() || startNanos - nextRepairNanos < 0) {
+      return;
+    }
+    storage.getFetcher().fetchFiles(replica.listSourceIds());
+    if (!integrity.hasDamage()) {
       return;
     }
     // The state machine may hold an intact copy of the file, or may no longer need it.

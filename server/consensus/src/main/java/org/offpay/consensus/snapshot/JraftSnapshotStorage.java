@@ -11,10 +11,13 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotCopier;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.offpay.consensus.format.EntryId;
 import org.offpay.consensus.format.FailureHandler;
@@ -36,6 +39,7 @@ public final class JraftSnapshotStorage implements SnapshotStorage {
   private final SnapshotIntegrity integrity;
   private final GroupChannel channel;
   private final Executor workers;
+  private final BooleanSupplier isLogEmpty;
   private final TailListener tailListener;
   private final FailureHandler failureHandler;
 
@@ -44,12 +48,14 @@ public final class JraftSnapshotStorage implements SnapshotStorage {
       SnapshotIntegrity integrity,
       GroupChannel channel,
       Executor workers,
+      BooleanSupplier isLogEmpty,
       TailListener tailListener,
       FailureHandler failureHandler) {
     this.store = store;
     this.integrity = integrity;
     this.channel = channel;
     this.workers = workers;
+    this.isLogEmpty = isLogEmpty;
     this.tailListener = tailListener;
     this.failureHandler = failureHandler;
   }
@@ -124,13 +130,11 @@ public final class JraftSnapshotStorage implements SnapshotStorage {
   }
 
   private final class Copier extends SnapshotCopier {
-    private final long snapshotIndex;
-    private final SnapshotDownload download;
+    private final RemoteSnapshot source;
     private final CountDownLatch completion = new CountDownLatch(1);
 
     Copier(int leaderId, long snapshotIndex) {
-      this.snapshotIndex = snapshotIndex;
-      this.download = new SnapshotDownload(store, channel, leaderId, snapshotIndex);
+      source = new RemoteSnapshot(channel, leaderId, snapshotIndex, new CompletableFuture<>());
     }
 
     @Override
@@ -140,12 +144,8 @@ public final class JraftSnapshotStorage implements SnapshotStorage {
 
     private void runDownload() {
       try {
-        if (store.getLastEntryId().index() != snapshotIndex) {
-          Path filesDirectory = store.prepareDownload();
-          store.publishSnapshot(
-              filesDirectory,
-              download.downloadFiles(
-                  filesDirectory, verifiedFiles, (local, file) -> !integrity.isDamaged(file)));
+        if (store.getLastEntryId().index() != source.index()) {
+          downloadSnapshot();
           tailListener.setSnapshotTail(store.getLastEntryId());
         }
       } catch (IOException e) {
@@ -156,6 +156,29 @@ public final class JraftSnapshotStorage implements SnapshotStorage {
       } finally {
         completion.countDown();
       }
+    }
+
+    /**
+     * A replica that has acknowledged entries may be one of the two that hold them, so it replaces
+     * them only with files that it has. An empty one gives nothing up by deferring all shared
+     * files.
+     */
+    private void downloadSnapshot() throws IOException {
+      boolean isEmpty = store.getLatest() == null && isLogEmpty.getAsBoolean();
+      Path filesDirectory = store.prepareDownload();
+      SnapshotOffer offer = source.readOffer();
+      new SnapshotDownload(store, source)
+          .downloadFiles(
+              offer.manifest(),
+              file -> isEmpty || !offer.hasFile(file),
+              filesDirectory,
+              verifiedFiles,
+              (local, file) ->
+                  !integrity.isDamaged(file)
+                      || (store.isShared(file)
+                          && Files.exists(local.getFilesDirectory().resolve(file.name()))));
+      integrity.findMissingFiles(filesDirectory, offer.manifest());
+      store.publishSnapshot(filesDirectory, offer.manifest());
     }
 
     @Override
@@ -171,7 +194,7 @@ public final class JraftSnapshotStorage implements SnapshotStorage {
 
     @Override
     public void cancel() {
-      download.cancel();
+      source.cancellation().completeExceptionally(new IOException("the download was cancelled"));
     }
 
     @Override

@@ -3,72 +3,62 @@ package org.offpay.consensus.snapshot;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.function.IORunnable;
-import org.offpay.consensus.format.Encoding;
-import org.offpay.consensus.network.GroupChannel;
-import org.offpay.consensus.network.MessageType;
 import org.offpay.consensus.snapshot.VerifiedFiles.Level;
 import org.offpay.io.CorruptStorageException;
 import org.offpay.io.DurableFiles;
 import org.offpay.io.FileChecksum;
 import org.offpay.io.FileIo;
 import org.offpay.transport.BulkDownload;
-import org.offpay.transport.BulkDownload.RemoteFile;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Copies one snapshot from another member. Files that the latest local snapshot or an interrupted
- * download already holds are not transferred. Nothing is published before every file is verified.
+ * download already holds are not transferred. Nothing is published before every file is verified,
+ * except shared files, which may be left empty for the {@link SharedFileFetcher}.
  */
 final class SnapshotDownload {
   private static final Logger logger = LoggerFactory.getLogger(SnapshotDownload.class);
-  private static final long REQUEST_TIMEOUT_MILLIS = 10_000;
 
   /** One large fsync would delay the log writes of every group on the disk. */
-  private static final long SYNC_INTERVAL_BYTES = 8 << 20;
+  static final long SYNC_INTERVAL_BYTES = 8 << 20;
 
   private final SnapshotStore store;
-  private final GroupChannel channel;
-  private final int sourceId;
-  private final long snapshotIndex;
-  private final CompletableFuture<Void> cancellation = new CompletableFuture<>();
+  private final RemoteSnapshot source;
   private long transferredBytes;
 
-  SnapshotDownload(SnapshotStore store, GroupChannel channel, int sourceId, long snapshotIndex) {
+  SnapshotDownload(SnapshotStore store, RemoteSnapshot source) {
     this.store = store;
-    this.channel = channel;
-    this.sourceId = sourceId;
-    this.snapshotIndex = snapshotIndex;
+    this.source = source;
   }
 
   /**
    * Blocks until {@code filesDirectory} holds exactly the snapshot's verified and synced files.
    *
+   * @param isDeferred tells whether to leave a shared file empty if this replica lacks it
    * @param verifiedFiles the checks of earlier attempts in {@code filesDirectory}; updated
    * @param isLocalFileUsable tells whether a file of the latest local snapshot may be linked
    * @throws IOException if the local disk fails
    * @throws CompletionException if the transfer fails or is cancelled
    */
-  Manifest downloadFiles(
+  void downloadFiles(
+      Manifest manifest,
+      Predicate<SnapshotFile> isDeferred,
       Path filesDirectory,
       VerifiedFiles verifiedFiles,
       BiPredicate<StoredSnapshot, SnapshotFile> isLocalFileUsable)
       throws IOException {
-    Manifest manifest =
-        Encoding.decode(
-            awaitResponse(sendRequest(MessageType.READ_MANIFEST, "", 0)), Manifest::readFrom);
     deleteUnusableFiles(filesDirectory, manifest, verifiedFiles);
     FileStore volume = Files.getFileStore(filesDirectory);
     try (SpaceReservation reservation = new SpaceReservation(volume)) {
@@ -81,6 +71,9 @@ final class SnapshotDownload {
           continue;
         }
         if (linkLocalFile(file, target, isLocalFileUsable)) {
+          verifiedFiles.setLevel(file, Level.CONTENT);
+        } else if (store.isShared(file) && isDeferred.test(file)) {
+          Files.createFile(target);
           verifiedFiles.setLevel(file, Level.CONTENT);
         } else {
           missingFiles.add(file);
@@ -100,22 +93,25 @@ final class SnapshotDownload {
     }
     logger.info(
         "Downloaded snapshot {} from node {}: transferred {} of {} bytes",
-        snapshotIndex,
-        sourceId,
+        source.index(),
+        source.nodeId(),
         transferredBytes,
         manifest.files().values().stream().mapToLong(SnapshotFile::sizeBytes).sum());
-    return manifest;
   }
 
-  void cancel() {
-    cancellation.completeExceptionally(new IOException("the download was cancelled"));
-  }
-
-  private static void deleteUnusableFiles(
+  private void deleteUnusableFiles(
       Path filesDirectory, Manifest manifest, VerifiedFiles verifiedFiles) throws IOException {
     verifiedFiles.retainFiles(manifest, filesDirectory);
     for (Path path : SnapshotStore.findPaths(filesDirectory, Files::isRegularFile)) {
       SnapshotFile file = manifest.files().get(filesDirectory.relativize(path).toString());
+      if (file != null
+          && store.isShared(file)
+          && (isInLocalSnapshot(file) || Files.size(path) == 0)) {
+        // Linking it again reads nothing, and this attempt may not defer what the last one did.
+        Files.delete(path);
+        verifiedFiles.setLevel(file, Level.NONE);
+        continue;
+      }
       if (file != null && verifiedFiles.getLevel(file) != Level.NONE) {
         continue;
       }
@@ -131,11 +127,9 @@ final class SnapshotDownload {
   private void reserveSpace(
       SpaceReservation reservation, FileStore volume, Path filesDirectory, Manifest manifest)
       throws IOException {
-    StoredSnapshot local = store.getLatest();
     long missingBytes =
         manifest.files().values().stream()
-            .filter(
-                file -> local == null || !file.equals(local.manifest().files().get(file.name())))
+            .filter(file -> !isInLocalSnapshot(file))
             .filter(file -> Files.notExists(filesDirectory.resolve(file.name())))
             .mapToLong(SnapshotFile::sizeBytes)
             .sum();
@@ -151,12 +145,17 @@ final class SnapshotDownload {
     }
     String problem =
         "the download of snapshot %d needs %d more bytes, but its volume has %d free, of which other downloads need %d"
-            .formatted(snapshotIndex, missingBytes, freeBytes, reservedBytes);
+            .formatted(source.index(), missingBytes, freeBytes, reservedBytes);
     if (store.getDownloadState().isEmpty()) {
       logger.warn("Cannot write to {}: {}", filesDirectory, problem);
     }
     store.setDownloadState(problem);
     throw new CompletionException(new IOException(problem));
+  }
+
+  private boolean isInLocalSnapshot(SnapshotFile file) {
+    StoredSnapshot local = store.getLatest();
+    return local != null && file.equals(local.manifest().files().get(file.name()));
   }
 
   private boolean linkLocalFile(
@@ -193,7 +192,7 @@ final class SnapshotDownload {
       check.run();
     } catch (CorruptStorageException e) {
       Files.delete(filesDirectory.resolve(file.name()));
-      awaitResponse(sendRequest(MessageType.VERIFY_FILE, file.name(), 0));
+      source.reportDamage(file);
       throw new CompletionException(e);
     }
   }
@@ -205,12 +204,7 @@ final class SnapshotDownload {
       SpaceReservation reservation)
       throws IOException {
     long totalBytes = files.stream().mapToLong(SnapshotFile::sizeBytes).sum();
-    try (BulkDownload download =
-        new BulkDownload(
-            files.stream().map(file -> new RemoteFile(file.name(), file.sizeBytes())).toList(),
-            SnapshotRequest.CHUNK_BYTES,
-            (name, offset) -> sendRequest(MessageType.READ_CHUNK, name, offset),
-            cancellation)) {
+    try (BulkDownload download = source.startDownload(files)) {
       for (SnapshotFile file : files) {
         long checksum = receiveFile(download, filesDirectory.resolve(file.name()), totalBytes);
         reservation.recordWrite(file.sizeBytes());
@@ -242,20 +236,10 @@ final class SnapshotDownload {
             }
             store.setDownloadState(
                 "it is catching up, and has downloaded %d of %d bytes of snapshot %d"
-                    .formatted(transferredBytes, totalBytes, snapshotIndex));
+                    .formatted(transferredBytes, totalBytes, source.index()));
           });
       output.force(true);
     }
     return checksum.getValue();
-  }
-
-  private CompletableFuture<ByteBuffer> sendRequest(MessageType type, String name, long offset) {
-    SnapshotRequest request = new SnapshotRequest(snapshotIndex, name, offset);
-    return channel.sendRequest(sourceId, type, request::writeTo, REQUEST_TIMEOUT_MILLIS);
-  }
-
-  private ByteBuffer awaitResponse(CompletableFuture<ByteBuffer> response) {
-    CompletableFuture.anyOf(cancellation, response).join();
-    return response.join();
   }
 }

@@ -1,7 +1,6 @@
 package org.offpay.consensus.snapshot;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -10,9 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.apache.commons.io.FileUtils;
-import org.jspecify.annotations.Nullable;
 import org.offpay.consensus.network.GroupChannel;
-import org.offpay.consensus.network.MessageType;
 import org.offpay.io.CorruptStorageException;
 import org.offpay.io.DurableFiles;
 import org.offpay.io.FileIo;
@@ -26,25 +23,23 @@ import org.slf4j.LoggerFactory;
  */
 public final class SnapshotReplacer {
   private static final Logger logger = LoggerFactory.getLogger(SnapshotReplacer.class);
-  private static final long FIND_TIMEOUT_MILLIS = 30_000;
 
   private final VerifiedFiles verifiedFiles = new VerifiedFiles();
   private final SnapshotStore store;
   private final SnapshotIntegrity integrity;
   private final GroupChannel channel;
-  private final CompletableFuture<?> stopRequest;
-  private volatile @Nullable SnapshotDownload download;
+  private final CompletableFuture<?> cancellation;
 
+  /** {@code cancellation} fails when the replica stops. */
   public SnapshotReplacer(
       SnapshotStore store,
       SnapshotIntegrity integrity,
       GroupChannel channel,
-      CompletableFuture<?> stopRequest) {
+      CompletableFuture<?> cancellation) {
     this.store = store;
     this.integrity = integrity;
     this.channel = channel;
-    this.stopRequest = stopRequest;
-    stopRequest.thenRun(() -> Optional.ofNullable(download).ifPresent(SnapshotDownload::cancel));
+    this.cancellation = cancellation;
   }
 
   /**
@@ -56,10 +51,14 @@ public final class SnapshotReplacer {
     long minIndex = store.getLastEntryId().index();
     for (int sourceId : orderSources(memberIds)) {
       try {
-        long index = findSnapshot(sourceId, minIndex);
-        if (index >= minIndex) {
-          downloadSnapshot(sourceId, index);
-          return true;
+        RemoteSnapshot source =
+            RemoteSnapshot.findLatest(channel, sourceId, minIndex, cancellation);
+        if (source.index() >= minIndex) {
+          SnapshotOffer offer = source.readOffer();
+          if (offer.missingNames().isEmpty()) {
+            downloadSnapshot(source, offer.manifest());
+            return true;
+          }
         }
       } catch (CompletionException e) {
         logger.info("Node {} cannot supply a snapshot: {}", sourceId, e.getMessage());
@@ -92,7 +91,9 @@ public final class SnapshotReplacer {
     FileUtils.deleteDirectory(store.getRepairDirectory().toFile());
   }
 
-  /** Members share few files, so a download continues from the member with which it started. */
+  /**
+   * Members share no database file, so a download continues from the member with which it started.
+   */
   private List<Integer> orderSources(List<Integer> memberIds) {
     return memberIds.stream()
         .filter(nodeId -> nodeId != channel.getNodeId())
@@ -104,17 +105,7 @@ public final class SnapshotReplacer {
     return store.getRepairDirectory().resolve("from-node-" + nodeId);
   }
 
-  /** Returns the index of the member's latest snapshot. It saves a new one if that is too old. */
-  private long findSnapshot(int sourceId, long minIndex) {
-    SnapshotRequest request = new SnapshotRequest(minIndex, "", 0);
-    CompletableFuture<ByteBuffer> response =
-        channel.sendRequest(
-            sourceId, MessageType.FIND_SNAPSHOT, request::writeTo, FIND_TIMEOUT_MILLIS);
-    CompletableFuture.anyOf(stopRequest, response).join();
-    return stopRequest.isDone() ? -1 : response.join().getLong();
-  }
-
-  private void downloadSnapshot(int sourceId, long index) throws IOException {
+  private void downloadSnapshot(RemoteSnapshot source, Manifest manifest) throws IOException {
     Path directory = store.getRepairDirectory();
     Path filesDirectory = directory.resolve(StoredSnapshot.FILES_NAME);
     readPrefetched().stream()
@@ -127,17 +118,18 @@ public final class SnapshotReplacer {
         Files.delete(child);
       }
     }
-    DurableFiles.write(getSourceMarker(sourceId), new byte[0]);
-    SnapshotDownload started = new SnapshotDownload(store, channel, sourceId, index);
-    download = started;
-    if (stopRequest.isDone()) {
-      started.cancel();
-    }
-    SnapshotStore.completeSnapshot(
-        filesDirectory, started.downloadFiles(filesDirectory, verifiedFiles, this::isIntact));
+    DurableFiles.write(getSourceMarker(source.nodeId()), new byte[0]);
+    new SnapshotDownload(store, source)
+        .downloadFiles(manifest, file -> false, filesDirectory, verifiedFiles, this::isUsable);
+    SnapshotStore.completeSnapshot(filesDirectory, manifest);
   }
 
-  private boolean isIntact(StoredSnapshot snapshot, SnapshotFile file) {
+  /** A shared file is not read, because its damage is repaired without a restart. */
+  private boolean isUsable(StoredSnapshot snapshot, SnapshotFile file) {
+    if (store.isShared(file)) {
+      return !integrity.isDamaged(file)
+          && Files.exists(snapshot.getFilesDirectory().resolve(file.name()));
+    }
     integrity.verifyFile(snapshot, file.name());
     return !integrity.isDamaged(file);
   }

@@ -3,6 +3,7 @@ package org.offpay.consensus.snapshot;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.stream.Collectors;
 import org.offpay.consensus.format.Encoding;
 import org.offpay.consensus.network.MessageType;
 
@@ -33,7 +34,7 @@ public final class SnapshotServer {
     try {
       store.renewLease(snapshot);
       return switch (type) {
-        case READ_MANIFEST -> ByteBuffer.wrap(Encoding.encode(snapshot.manifest()::writeTo));
+        case READ_MANIFEST -> ByteBuffer.wrap(Encoding.encode(createOffer(snapshot)::writeTo));
         case READ_CHUNK -> readChunk(snapshot, request);
         case VERIFY_FILE -> {
           integrity.verifyFile(snapshot, request.fileName());
@@ -46,10 +47,23 @@ public final class SnapshotServer {
     }
   }
 
+  private SnapshotOffer createOffer(StoredSnapshot snapshot) {
+    return new SnapshotOffer(
+        snapshot.manifest(),
+        snapshot.manifest().files().values().stream()
+            .filter(
+                file ->
+                    integrity.isMissing(file)
+                        || (store.isShared(file) && integrity.isDamaged(file)))
+            .map(SnapshotFile::name)
+            .collect(Collectors.toSet()));
+  }
+
   private ByteBuffer readChunk(StoredSnapshot snapshot, SnapshotRequest request) {
     String name = request.fileName();
-    if (integrity.isDamaged(snapshot.getFile(name))) {
-      throw new IllegalStateException("snapshot file " + name + " is damaged");
+    SnapshotFile file = snapshot.getFile(name);
+    if (integrity.isDamaged(file) || integrity.isMissing(file)) {
+      throw new IllegalStateException("snapshot file " + name + " is damaged or missing");
     }
     try {
       return snapshot.readChunk(name, request.offset(), SnapshotRequest.CHUNK_BYTES);

@@ -3,6 +3,7 @@ package org.offpay.consensus.snapshot;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -23,6 +25,7 @@ import org.offpay.consensus.SnapshotFormat;
 import org.offpay.consensus.format.EntryId;
 import org.offpay.consensus.format.FailureHandler;
 import org.offpay.consensus.format.Members;
+import org.offpay.io.DeferredFiles;
 import org.offpay.io.DurableFiles;
 import org.offpay.io.FileChecksum;
 import org.offpay.io.FileIo;
@@ -47,6 +50,7 @@ public final class SnapshotStore {
   private final ParityStore parities;
   private final Executor workers;
   private final FailureHandler failureHandler;
+  private final Map<Integer, Long> lastReadNanosByNodeId = new ConcurrentHashMap<>();
 
   // Guarded by this. Being the latest snapshot counts as one reference.
   private final List<StoredSnapshot> references = new ArrayList<>();
@@ -66,6 +70,7 @@ public final class SnapshotStore {
 
   /**
    * Creates a store in {@code directory} whose snapshot, at index 1, is a copy of {@code source}.
+   * The {@link DeferredFiles} in it stay empty.
    */
   public static void importSnapshot(Path directory, Members members, Path source)
       throws IOException {
@@ -75,12 +80,18 @@ public final class SnapshotStore {
     store.load();
     Path filesDirectory = store.prepareSave();
     PathUtils.copyDirectory(source, filesDirectory);
+    Files.deleteIfExists(filesDirectory.resolve(DeferredFiles.FILE_NAME));
+    Map<String, SnapshotFile> deferredFiles = new TreeMap<>();
+    for (DeferredFiles.Entry entry : DeferredFiles.readFrom(source)) {
+      deferredFiles.put(
+          entry.name(), new SnapshotFile(entry.name(), entry.sizeBytes(), entry.checksum()));
+    }
     Map<Path, Long> checksums = new HashMap<>();
     for (Path file : findPaths(source, Files::isRegularFile)) {
       checksums.put(
           filesDirectory.resolve(source.relativize(file)), FileChecksum.computeValue(file));
     }
-    store.finishSave(filesDirectory, new EntryId(1, 1), members, checksums);
+    store.finishSave(filesDirectory, new EntryId(1, 1), members, checksums, deferredFiles);
   }
 
   /** Opens the latest snapshot and deletes older ones, and the files of a failed save. */
@@ -114,6 +125,10 @@ public final class SnapshotStore {
     return parities;
   }
 
+  boolean isShared(SnapshotFile file) {
+    return format.isSharedFile(file.name(), file.sizeBytes());
+  }
+
   SnapshotFormat getFormat() {
     return format;
   }
@@ -125,6 +140,28 @@ public final class SnapshotStore {
   public EntryId getLastEntryId() {
     StoredSnapshot snapshot = latest;
     return snapshot == null ? EntryId.NONE : snapshot.manifest().lastEntryId();
+  }
+
+  /** See {@code RaftGroup.findChecksums}. */
+  public Map<String, Long> findChecksums(Path linkDirectory) {
+    Map<String, Long> checksums = new HashMap<>();
+    StoredSnapshot snapshot = retainLatest();
+    if (snapshot == null) {
+      return checksums;
+    }
+    try {
+      for (SnapshotFile file : snapshot.manifest().files().values()) {
+        Path link = linkDirectory.resolve(file.name());
+        if (Files.exists(link) && snapshot.findLinkedFile(file.name(), link) != null) {
+          checksums.put(file.name(), file.checksum());
+        }
+      }
+      return checksums;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } finally {
+      releaseSnapshot(snapshot);
+    }
   }
 
   /** Returns the latest snapshot, which is kept until {@link #releaseSnapshot}. */
@@ -149,6 +186,16 @@ public final class SnapshotStore {
     if (leasesByIndex.put(retainedSnapshot.getIndex(), lease) == null) {
       references.add(retainedSnapshot);
     }
+  }
+
+  /** Notes that {@code nodeId} is reading a snapshot now. */
+  public void recordRead(int nodeId) {
+    lastReadNanosByNodeId.put(nodeId, System.nanoTime());
+  }
+
+  public boolean hasReadSince(int nodeId, long sinceNanos) {
+    Long lastReadNanos = lastReadNanosByNodeId.get(nodeId);
+    return lastReadNanos != null && lastReadNanos - sinceNanos > 0;
   }
 
   public synchronized void releaseExpiredLeases() {
@@ -215,11 +262,22 @@ public final class SnapshotStore {
   void finishSave(
       Path filesDirectory, EntryId lastEntryId, Members members, Map<Path, Long> knownChecksums)
       throws IOException {
+    finishSave(filesDirectory, lastEntryId, members, knownChecksums, Map.of());
+  }
+
+  private void finishSave(
+      Path filesDirectory,
+      EntryId lastEntryId,
+      Members members,
+      Map<Path, Long> knownChecksums,
+      Map<String, SnapshotFile> deferredFiles)
+      throws IOException {
     StoredSnapshot previous = latest;
     Map<String, SnapshotFile> files = new TreeMap<>();
     for (Path path : findPaths(filesDirectory, Files::isRegularFile)) {
       String name = filesDirectory.relativize(path).toString();
-      SnapshotFile file = previous == null ? null : previous.findLinkedFile(name, path);
+      SnapshotFile file =
+          previous == null ? deferredFiles.get(name) : findUnchangedFile(previous, name, path);
       if (file == null) {
         FileParity.Builder parity = new FileParity.Builder();
         file = verifyNewFile(filesDirectory, name, knownChecksums.get(path), parity::addBytes);
@@ -232,6 +290,13 @@ public final class SnapshotStore {
     publishSnapshot(filesDirectory, manifest);
     parities.deleteObsoleteFiles(manifest);
     downloadState = "";
+  }
+
+  /** A shared file keeps its entry even while it is short, because that entry gets it fetched. */
+  private @Nullable SnapshotFile findUnchangedFile(StoredSnapshot previous, String name, Path path)
+      throws IOException {
+    SnapshotFile file = previous.manifest().files().get(name);
+    return file != null && isShared(file) ? file : previous.findLinkedFile(name, path);
   }
 
   private SnapshotFile verifyNewFile(

@@ -65,6 +65,7 @@ class SnapshotDownloadTest {
             new SnapshotIntegrity(target),
             channel,
             Runnable::run,
+            () -> true,
             tail -> {},
             Assertions::fail);
     assertThat(downloadSnapshot()).isFalse();

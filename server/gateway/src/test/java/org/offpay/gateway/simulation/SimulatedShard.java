@@ -61,7 +61,21 @@ final class SimulatedShard {
 
   ReplicaStatus getStatus(int id) {
     return new ReplicaStatus(
-        id, ReplicaRole.LEADER, 1, id, List.of(), 0, 0, true, List.of(), "", 0, 0, 0, commitMillis);
+        id,
+        ReplicaRole.LEADER,
+        1,
+        id,
+        List.of(),
+        0,
+        0,
+        true,
+        List.of(),
+        "",
+        0,
+        0,
+        0,
+        commitMillis,
+        0);
   }
 
   CompletableFuture<byte[]> receiveCall(Service service, byte[] request) {

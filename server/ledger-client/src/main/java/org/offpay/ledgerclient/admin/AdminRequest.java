@@ -21,7 +21,9 @@ public sealed interface AdminRequest {
           EndRecoveryWait.class,
           ReleaseBackup.class,
           ListPacketCopies.class,
-          ReadPacketCopy.class);
+          ReadPacketCopy.class,
+          ListBackupChecksums.class,
+          ReadLogRange.class);
 
   /** Returns the shard of the replica that the request is for, or -1 if it is for the node. */
   default int shard() {
@@ -63,6 +65,12 @@ public sealed interface AdminRequest {
 
   /** See {@link NodeAdminClient#readPacketCopy}. */
   record ReadPacketCopy(String name) implements AdminRequest {}
+
+  /** See {@link NodeAdminClient#listBackupChecksums}. */
+  record ListBackupChecksums(int shard, long epoch) implements AdminRequest {}
+
+  /** See {@link NodeAdminClient#readLogRange}. */
+  record ReadLogRange(int shard, long fromIndex, long lastIndex) implements AdminRequest {}
 
   /** Encodes {@code request} for the wire. */
   static byte[] encode(AdminRequest request) {

@@ -61,6 +61,12 @@ public final class NodeAdminClient {
         .thenApply(response -> Cbor.decode(response, BackupListing.class));
   }
 
+  /** Tells which listed files an earlier backup may hold. It fails on a node of release 0.7.0. */
+  public CompletableFuture<BackupChecksums> listBackupChecksums(int shard, long epoch) {
+    return call(new AdminRequest.ListBackupChecksums(shard, epoch))
+        .thenApply(response -> Cbor.decode(response, BackupChecksums.class));
+  }
+
   /** Reads the chunk of a listed file that starts at {@code offset}. */
   public CompletableFuture<byte[]> readBackupFile(int shard, long epoch, String name, long offset) {
     return call(new AdminRequest.ReadBackupFile(shard, epoch, name, offset));
@@ -88,6 +94,15 @@ public final class NodeAdminClient {
    */
   public CompletableFuture<LogChunk> readLog(int shard, long fromIndex) {
     return call(new AdminRequest.ReadLog(shard, fromIndex), LOG_TIMEOUT_MILLIS)
+        .thenApply(response -> Cbor.decode(response, LogChunk.class));
+  }
+
+  /**
+   * As {@link #readLog}, but reads up to the committed entry {@code lastIndex}, unless that takes
+   * over four times the bytes. It fails on a node of release 0.7.0.
+   */
+  public CompletableFuture<LogChunk> readLogRange(int shard, long fromIndex, long lastIndex) {
+    return call(new AdminRequest.ReadLogRange(shard, fromIndex, lastIndex), LOG_TIMEOUT_MILLIS)
         .thenApply(response -> Cbor.decode(response, LogChunk.class));
   }
 

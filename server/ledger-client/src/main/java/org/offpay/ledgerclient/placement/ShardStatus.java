@@ -76,7 +76,7 @@ public record ShardStatus(
     // A replica with a damaged file stays caught up until its repair.
     replicas.forEach(
         (nodeId, replica) -> {
-          if (replica.caughtUp() && !replica.detail().isEmpty()) {
+          if (replica.caughtUp() && replica.missingBytes() == 0 && !replica.detail().isEmpty()) {
             describeProblem(formatNode(nodeId) + ": " + replica.detail()).ifPresent(problems::add);
           }
         });
@@ -176,14 +176,19 @@ public record ShardStatus(
                         + " has failed before it joined: start or remove it, then repeat this command"));
   }
 
-  /** Is empty once the replica is caught up and has applied {@code minAppliedIndex}. */
+  /**
+   * Is empty once the replica is caught up, holds its whole archive and has applied {@code
+   * minAppliedIndex}.
+   */
   public Optional<String> findReplicaProblem(int nodeId, long minAppliedIndex) {
     String node = formatNode(nodeId);
     ReplicaStatus replica = replicas.get(nodeId);
     if (replica == null) {
       return describeProblem("no report from " + node);
     }
-    if (replica.caughtUp() && replica.appliedIndex() >= minAppliedIndex) {
+    if (replica.caughtUp()
+        && replica.missingBytes() == 0
+        && replica.appliedIndex() >= minAppliedIndex) {
       return Optional.empty();
     }
     return describeProblem(

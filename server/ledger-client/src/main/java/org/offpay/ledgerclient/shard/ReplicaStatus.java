@@ -1,5 +1,6 @@
 package org.offpay.ledgerclient.shard;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * @param creditCount applied credit rows
  * @param outboxAgeMillis the age of the oldest unacknowledged credit; 0 if there is none
  * @param syncMillis the duration of its recent fsyncs; 0 from release 0.5.0
+ * @param missingBytes the part of the archive that it has yet to fetch. It holds a full copy of the
+ *     shard once it is caught up and this is 0, which is omitted because release 0.7.0 refuses the
+ *     field.
  */
 public record ReplicaStatus(
     int shard,
@@ -29,4 +33,5 @@ public record ReplicaStatus(
     long paymentCount,
     long creditCount,
     long outboxAgeMillis,
-    long syncMillis) {}
+    long syncMillis,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long missingBytes) {}

@@ -120,7 +120,21 @@ class ShardMoveTest {
   private static ReplicaStatus createReplica(
       List<Integer> memberIds, boolean isCaughtUp, String detail) {
     return new ReplicaStatus(
-        1, ReplicaRole.FOLLOWER, 1, 0, memberIds, 0, 0, isCaughtUp, List.of(), detail, 0, 0, 0, 0);
+        1,
+        ReplicaRole.FOLLOWER,
+        1,
+        0,
+        memberIds,
+        0,
+        0,
+        isCaughtUp,
+        List.of(),
+        detail,
+        0,
+        0,
+        0,
+        0,
+        0);
   }
 
   private static ShardMove createMove(Shard target) {

@@ -40,7 +40,7 @@ class ShardStatusTest {
   private static ReplicaStatus createReplica(
       ReplicaRole role, List<Integer> memberIds, long outboxAgeMillis) {
     return new ReplicaStatus(
-        0, role, 1, 0, memberIds, 9, 9, true, List.of(), "", 0, 0, outboxAgeMillis, 0);
+        0, role, 1, 0, memberIds, 9, 9, true, List.of(), "", 0, 0, outboxAgeMillis, 0, 0);
   }
 
   private static List<String> listProblems(ShardState state, long outboxAgeMillis) {

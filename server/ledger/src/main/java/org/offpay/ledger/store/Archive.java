@@ -17,6 +17,18 @@ public interface Archive {
   /** The position that stands for no record. */
   long NO_POSITION = -1;
 
+  /** Groups from this number on are numbered alike on every replica. */
+  long FIRST_SHARED_GROUP = 1L << 46;
+
+  /** A retained record is in a segment that this replica is still fetching. */
+  final class UnavailableException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    public UnavailableException(String message) {
+      super(message, null, false, false);
+    }
+  }
+
   /** Receives entries of the serial index. */
   @FunctionalInterface
   interface SerialVisitor {
@@ -28,6 +40,13 @@ public interface Archive {
 
   /** Returns the number of a new group of payments. The next append must be its first payment. */
   long allocateGroup();
+
+  /**
+   * Continues the numbering of groups at {@link #FIRST_SHARED_GROUP}, unless it has reached that.
+   * Earlier groups take no more payments. Replicas that call this at the same position write the
+   * same bytes from there on.
+   */
+  void startSharedGroups();
 
   /**
    * Appends a copy of a payment's {@code record} and returns its position. All payments of a {@code
@@ -48,8 +67,17 @@ public interface Archive {
   /** Allows the store to delete the records before {@code position} and their index entries. */
   void truncateBefore(long position);
 
-  /** Returns the record at {@code position}, or null if it has been deleted. */
+  /**
+   * Returns the record at {@code position}, or null if it has been deleted.
+   *
+   * @throws UnavailableException if the replica lacks its segment
+   */
   byte @Nullable [] read(long position);
+
+  /** As {@link #read}, but has a missing segment fetched first, and waits for it. */
+  default byte @Nullable [] awaitRecord(long position) {
+    return read(position);
+  }
 
   /** Returns the position of the decision for a serial, or {@link #NO_POSITION}. */
   long findSerial(long payer, long serial);

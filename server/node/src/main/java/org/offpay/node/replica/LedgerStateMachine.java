@@ -1,9 +1,12 @@
 package org.offpay.node.replica;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -13,6 +16,7 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.offpay.consensus.ReplicaUnavailableException;
 import org.offpay.consensus.ReplicatedStateMachine;
+import org.offpay.consensus.SharedFileSource;
 import org.offpay.ledger.EntryResult;
 import org.offpay.ledger.Ledger;
 import org.offpay.ledger.LedgerMemory;
@@ -24,6 +28,7 @@ import org.offpay.node.proposal.Proposer;
 import org.offpay.storage.ShardStore;
 import org.offpay.storage.SnapshotVerifier;
 import org.offpay.storage.StoreLimits;
+import org.offpay.storage.archive.SegmentSource;
 import org.offpay.storage.engine.DatabaseEnvironment;
 import org.offpay.storage.engine.StorageException;
 import org.slf4j.Logger;
@@ -55,6 +60,7 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
   private volatile @Nullable Long timeReadAtNanos;
 
   private volatile BooleanSupplier leadershipCondition = () -> true;
+  private volatile SegmentSource segmentSource = SegmentSource.NONE;
   private boolean isLeader;
   private long currentIndex;
 
@@ -180,7 +186,23 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
 
   @Override
   public void verifySnapshotFile(Path directory, String name) throws IOException {
-    SnapshotVerifier.verifyFile(directory, name);
+    SnapshotVerifier.verifyFile(directory, name, storeLimits);
+  }
+
+  @Override
+  public boolean isSharedFile(String name, long sizeBytes) {
+    return SnapshotVerifier.isSharedFile(name, sizeBytes, storeLimits);
+  }
+
+  @Override
+  public Optional<Path> findSharedFileDirectory() {
+    return new ReplicaDirectory(requireNonNull(storeDirectory.getParent())).findArchiveSource();
+  }
+
+  @Override
+  public void setSharedFileSource(SharedFileSource source) {
+    segmentSource = source::requestFile;
+    store.setSegmentSource(segmentSource);
   }
 
   @Override
@@ -227,6 +249,7 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
 
   private void openLedger(ShardStore openedStore) {
     store = openedStore;
+    store.setSegmentSource(segmentSource);
     ledger = Ledger.open(shard, foundingShardCount, store.getRows(), store.getArchive(), memory);
     state = ledger.getState();
     expiryState = ledger.getExpiryState();

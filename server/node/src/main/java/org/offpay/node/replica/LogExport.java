@@ -19,23 +19,39 @@ public final class LogExport {
   /** See {@link NodeAdminClient#readLog}. {@code executor} may block on the disk. */
   public static CompletableFuture<LogChunk> readChunk(
       RaftGroup<?> group, long fromIndex, Executor executor) {
+    return readChunk(group, fromIndex, Long.MAX_VALUE, NodeAdminClient.MAX_CHUNK_BYTES, executor);
+  }
+
+  /** See {@link NodeAdminClient#readLogRange}. */
+  public static CompletableFuture<LogChunk> readRange(
+      RaftGroup<?> group, long fromIndex, long lastIndex, Executor executor) {
+    return readChunk(group, fromIndex, lastIndex, 4 * NodeAdminClient.MAX_CHUNK_BYTES, executor);
+  }
+
+  private static CompletableFuture<LogChunk> readChunk(
+      RaftGroup<?> group, long fromIndex, long lastIndex, int maxBytes, Executor executor) {
     return group
         .awaitReadIndex()
         .thenApplyAsync(
             commitIndex -> {
-              LogChunk chunk = readEntries(group, fromIndex, commitIndex);
-              return chunk.entries().isEmpty()
-                  ? readEntries(group, commitIndex, commitIndex)
-                  : chunk;
+              List<byte[]> entries =
+                  readEntries(group, fromIndex, Math.min(lastIndex, commitIndex), maxBytes);
+              return entries.isEmpty()
+                  ? new LogChunk(
+                      commitIndex,
+                      readEntries(group, commitIndex, commitIndex, maxBytes),
+                      commitIndex)
+                  : new LogChunk(fromIndex, entries, commitIndex);
             },
             executor);
   }
 
-  private static LogChunk readEntries(RaftGroup<?> group, long fromIndex, long commitIndex) {
+  private static List<byte[]> readEntries(
+      RaftGroup<?> group, long fromIndex, long lastIndex, int maxBytes) {
     List<byte[]> entries = new ArrayList<>();
     long sizeBytes = 0;
     for (long index = fromIndex;
-        index <= commitIndex && (sizeBytes < NodeAdminClient.MAX_CHUNK_BYTES || entries.size() < 2);
+        index <= lastIndex && (sizeBytes < maxBytes || entries.size() < 2);
         index++) {
       ByteBuffer data = group.readCommittedEntry(index).orElse(null);
       if (data == null) {
@@ -46,6 +62,6 @@ public final class LogExport {
       entries.add(entry);
       sizeBytes += entry.length;
     }
-    return new LogChunk(fromIndex, entries, commitIndex);
+    return entries;
   }
 }

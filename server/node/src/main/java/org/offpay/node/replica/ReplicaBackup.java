@@ -18,6 +18,8 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
+import org.offpay.consensus.RaftGroup;
+import org.offpay.ledgerclient.admin.BackupChecksums;
 import org.offpay.ledgerclient.admin.BackupListing;
 import org.offpay.ledgerclient.admin.NodeAdminClient;
 import org.offpay.storage.ShardStore;
@@ -101,6 +103,15 @@ public final class ReplicaBackup {
     return getPrepared(epoch)
         .saved()
         .thenApplyAsync(unused -> listSavedFiles(resolveEpoch(epoch)), executor);
+  }
+
+  /** Returns the checksums of the saved files that are also in the snapshot of {@code group}. */
+  public CompletableFuture<BackupChecksums> listChecksums(
+      long epoch, RaftGroup<?> group, Executor executor) {
+    return getPrepared(epoch)
+        .saved()
+        .thenApplyAsync(
+            unused -> new BackupChecksums(group.findChecksums(resolveEpoch(epoch))), executor);
   }
 
   /** Reads up to {@link NodeAdminClient#MAX_CHUNK_BYTES} of a listed file. */

@@ -1,6 +1,11 @@
 package org.offpay.node.replica;
 
+import java.nio.file.InvalidPathException;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
+import org.offpay.cluster.config.FileNames;
 
 /** The layout of one replica's files under {@code path}. */
 public record ReplicaDirectory(Path path) {
@@ -22,5 +27,15 @@ public record ReplicaDirectory(Path path) {
   /** Holds a backup until the operator has downloaded it or the replica restarts. */
   Path getBackupDirectory() {
     return path.resolve("backup");
+  }
+
+  /** Returns this shard's directory in the backup from which the node was restored. */
+  Optional<Path> findArchiveSource() {
+    try {
+      String backup = Files.readString(path.resolveSibling(FileNames.ARCHIVE_SOURCE)).strip();
+      return Optional.of(Path.of(backup).resolve(path.getFileName()));
+    } catch (IOException | InvalidPathException e) {
+      return Optional.empty();
+    }
   }
 }

@@ -41,16 +41,19 @@ import org.offpay.ledger.api.ShardRequest;
 import org.offpay.ledger.api.command.AdvanceClock;
 import org.offpay.ledger.api.command.Command;
 import org.offpay.ledger.api.command.CutSnapshot;
+import org.offpay.ledger.api.command.HoldClaim;
 import org.offpay.ledger.api.command.IssueAllowance;
 import org.offpay.ledger.api.command.IssueCappedAllowance;
 import org.offpay.ledger.api.command.SetExpiryMargin;
 import org.offpay.ledger.api.query.ExpiryState;
 import org.offpay.ledger.api.query.GetDocument;
+import org.offpay.ledger.api.query.ListPayments;
 import org.offpay.ledger.api.query.Query;
 import org.offpay.ledger.api.query.ReadShard;
 import org.offpay.ledger.api.query.ScanQuery;
 import org.offpay.ledger.api.query.ShardState;
 import org.offpay.ledger.api.query.SnapshotQuery;
+import org.offpay.ledger.store.Archive;
 import org.offpay.ledgerclient.shard.NotLeaderException;
 import org.offpay.ledgerclient.shard.ReplicaRole;
 import org.offpay.ledgerclient.shard.ReplicaStatus;
@@ -64,6 +67,7 @@ import org.offpay.node.proposal.ProposedEntry;
 import org.offpay.node.proposal.Proposer;
 import org.offpay.node.verdict.VerdictResources;
 import org.offpay.node.verdict.VerdictService;
+import org.offpay.protocol.Payment;
 import org.offpay.storage.StoreLimits;
 import org.offpay.storage.engine.StorageException;
 import org.offpay.transport.Futures;
@@ -339,7 +343,8 @@ public final class ShardReplica implements AutoCloseable {
         state.paymentCount(),
         state.creditCount(),
         state.outboxAgeMillis(),
-        status.syncMillis());
+        status.syncMillis(),
+        status.missingBytes());
   }
 
   private String describeShardProblem() {
@@ -433,6 +438,10 @@ public final class ShardReplica implements AutoCloseable {
               RpcException.Reason.OVERLOADED, "shard " + shard + ": " + error.getMessage())
           : new NotLeaderException(group.getLeaderId());
     }
+    if (error instanceof Archive.UnavailableException) {
+      return new RpcException(
+          RpcException.Reason.OVERLOADED, "shard " + shard + ": " + error.getMessage());
+    }
     boolean isStopping =
         error instanceof StorageException
             || error instanceof RejectedExecutionException
@@ -443,6 +452,14 @@ public final class ShardReplica implements AutoCloseable {
   private CompletableFuture<Reply> submitCommand(Command<?> command, byte[] encoded) {
     requireLeader();
     requireEntryFormat(command);
+    if (command instanceof HoldClaim hold) {
+      // Applying it reads this record, and would wait for a segment that no member may have yet.
+      Payment payment = hold.claim().decodePayment();
+      return readLedger(
+              ledger -> ledger.query(new ListPayments(payment.payer(), payment.serial(), 1)),
+              resources.copyExecutor)
+          .thenCompose(unused -> proposer.submitCommand(command, encoded));
+    }
     Command<?> uncapped = command instanceof IssueCappedAllowance capped ? capped.issue() : command;
     return uncapped instanceof IssueAllowance issue
         ? submitWithinLimit(issue, () -> proposer.submitCommand(command, encoded))

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.offpay.ledger.ArchivePage;
 import org.offpay.ledger.Ledger;
 import org.offpay.ledger.api.feed.FeedCodec;
+import org.offpay.ledger.store.Archive;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +34,10 @@ final class DecisionLoader implements AutoCloseable {
   private final PaymentKey.Hasher hasher = new PaymentKey.Hasher();
 
   private long nextIndex;
+
+  /** Where to continue once the replica has fetched a skipped segment, or -1. */
+  private long skippedIndex = -1;
+
   private volatile @Nullable Ledger loadedLedger;
   private volatile boolean isClosed;
 
@@ -61,7 +66,11 @@ final class DecisionLoader implements AutoCloseable {
     }
     long delayMillis = POLL_INTERVAL_MILLIS;
     try {
+      rewindIfFetched();
       delayMillis = loadPage() > 0 ? 0 : POLL_INTERVAL_MILLIS;
+    } catch (Archive.UnavailableException e) {
+      skippedIndex = skippedIndex < 0 ? nextIndex : skippedIndex;
+      nextIndex = Long.MAX_VALUE;
     } catch (RuntimeException e) {
       // The store reports its own failure, which stops the replica.
       LOGGER.debug("Cannot read the archive at index {}", nextIndex, e);
@@ -70,6 +79,22 @@ final class DecisionLoader implements AutoCloseable {
       executor.schedule(this::runStep, delayMillis, TimeUnit.MILLISECONDS);
     } catch (RejectedExecutionException e) {
       isClosed = true;
+    }
+  }
+
+  private void rewindIfFetched() {
+    if (skippedIndex < 0) {
+      return;
+    }
+    try {
+      ledgerSource
+          .get()
+          .readLatestRecords(skippedIndex, maxRecordCount.getAsLong(), PAGE_RECORD_COUNT);
+      nextIndex = skippedIndex;
+      skippedIndex = -1;
+      loadedLedger = null;
+    } catch (Archive.UnavailableException e) {
+      LOGGER.trace("The archive at index {} is not fetched yet", skippedIndex);
     }
   }
 

@@ -208,7 +208,7 @@ final class SimulatedGroups {
               0,
               0,
               0,
-              0));
+              0, 0));
     }
     return new NodeStatus(node.id(), 0, replicas, 0);
   }

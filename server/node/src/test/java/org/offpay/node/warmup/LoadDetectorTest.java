@@ -44,6 +44,7 @@ class LoadDetectorTest {
             paymentCount,
             0,
             0,
+            0,
             0));
   }
 }

@@ -63,6 +63,11 @@ public final class DiskArchive implements Archive {
   }
 
   @Override
+  public void startSharedGroups() {
+    records.startSharedExtensions();
+  }
+
+  @Override
   public long appendPayment(byte[] record, long group) {
     return records.appendRecord(record, group);
   }
@@ -93,7 +98,16 @@ public final class DiskArchive implements Archive {
 
   @Override
   public byte @Nullable [] read(long position) {
-    byte[] record = records.readRecord(position);
+    return readRetained(position, /* isUrgent= */ false);
+  }
+
+  @Override
+  public byte @Nullable [] awaitRecord(long position) {
+    return readRetained(position, /* isUrgent= */ true);
+  }
+
+  private byte @Nullable [] readRetained(long position, boolean isUrgent) {
+    byte[] record = records.readRecord(position, isUrgent);
     if (record == null && startPosition != NO_POSITION && position >= startPosition) {
       throw records.recordMissingSegment(position);
     }

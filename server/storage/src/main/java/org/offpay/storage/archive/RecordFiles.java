@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.offpay.io.FileAppender.CachePolicy;
+import org.offpay.ledger.store.Archive;
 
 /**
  * The archive's records on disk, divided by {@link RecordLayout}. A body is stored with an
@@ -44,7 +45,7 @@ final class RecordFiles implements AutoCloseable {
   private final SlotLog extensions;
   private final ByteBuffer content = ByteBuffer.allocate(BODY_LENGTH + REFERENCE_LENGTH);
 
-  RecordFiles(Path directory, ArchiveState state, int maxPendingCount, long maxSegmentBytes)
+  RecordFiles(Path directory, ArchiveState state, int maxPendingCount, int segmentSlotCount)
       throws IOException {
     wholeRecordCount = state.wholeRecordCount();
     wholeRecords =
@@ -53,21 +54,21 @@ final class RecordFiles implements AutoCloseable {
             RECORD_LENGTH,
             wholeRecordCount,
             0,
-            maxSegmentBytes);
+            segmentSlotCount);
     bodies =
         new SlotLog(
             directory.resolve(BODIES_DIRECTORY),
             content.capacity(),
             state.endPosition(),
             maxPendingCount,
-            maxSegmentBytes);
+            segmentSlotCount);
     extensions =
         new SlotLog(
             directory.resolve(EXTENSIONS_DIRECTORY),
             EXTENSION_LENGTH,
             state.extensionCount(),
             maxPendingCount,
-            maxSegmentBytes);
+            segmentSlotCount);
   }
 
   /** Adds hard links to the exported segments to {@code directory}. */
@@ -87,7 +88,11 @@ final class RecordFiles implements AutoCloseable {
   }
 
   /** Adds the record at {@code offset}, and its extension if that has the next number. */
-  void addRecord(byte[] records, int offset, long reference) {
+  void addRecord(byte[] records, int offset, long reference) throws IOException {
+    if (Math.max(reference, ~reference) >= Archive.FIRST_SHARED_GROUP
+        && extensions.getEndPosition() < Archive.FIRST_SHARED_GROUP) {
+      extensions.skipTo(Archive.FIRST_SHARED_GROUP);
+    }
     RecordLayout layout = RecordLayout.forTag(records[offset]);
     if (reference == extensions.getEndPosition()) {
       layout.extension.gatherBytes(records, offset, content.array());
@@ -129,7 +134,12 @@ final class RecordFiles implements AutoCloseable {
 
   /** Deletes the segments that no record from {@code position} on needs. */
   void deleteBefore(long position, long maxExtensionDistance) throws IOException {
-    byte[] lastDeleted = bodies.readSlot(Math.min(position, bodies.getEndPosition()) - 1);
+    byte[] lastDeleted = null;
+    try {
+      lastDeleted = bodies.readSlot(Math.min(position, bodies.getEndPosition()) - 1);
+    } catch (UnreadableSegmentException e) {
+      // A later truncation deletes the extensions.
+    }
     wholeRecords.deleteBefore(position);
     bodies.deleteBefore(position);
     if (lastDeleted != null) {

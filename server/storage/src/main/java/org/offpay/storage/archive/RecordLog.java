@@ -11,10 +11,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.offpay.io.CorruptStorageException;
 import org.offpay.io.FileAppender.CachePolicy;
+import org.offpay.ledger.store.Archive;
 import org.offpay.storage.engine.BackgroundWriter;
 import org.offpay.storage.engine.ReadWatchdog;
 import org.offpay.storage.engine.StorageException;
@@ -27,6 +30,7 @@ import org.offpay.storage.engine.StoreHealth;
  */
 public final class RecordLog implements AutoCloseable {
   private static final int RING_CHUNK_COUNT = 16;
+  private static final long FETCH_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final Path directory;
   private final StoreHealth health;
@@ -47,13 +51,14 @@ public final class RecordLog implements AutoCloseable {
   private volatile long ringStartPosition;
 
   private volatile CachePolicy cachePolicy = CachePolicy.BYPASS;
+  private volatile SegmentSource segmentSource = SegmentSource.NONE;
 
   /** Opens the archive's subdirectories of {@code directory}, which {@code state} describes. */
   public RecordLog(
       Path directory,
       ArchiveState state,
       int chunkSlotCount,
-      long maxSegmentBytes,
+      int segmentSlotCount,
       StoreHealth health,
       ReadWatchdog watchdog)
       throws IOException {
@@ -67,7 +72,7 @@ public final class RecordLog implements AutoCloseable {
     maxExtensionDistance = state.maxExtensionDistance();
     submittedPosition = endPosition;
     ringStartPosition = endPosition;
-    files = new RecordFiles(directory, state, chunkSlotCount, maxSegmentBytes);
+    files = new RecordFiles(directory, state, chunkSlotCount, segmentSlotCount);
     extensionReferences = new long[RING_CHUNK_COUNT * chunkSlotCount];
     ring = new byte[extensionReferences.length * RECORD_LENGTH];
     writer = new BackgroundWriter("store-archive", health);
@@ -81,6 +86,10 @@ public final class RecordLog implements AutoCloseable {
   /** Applies to later writes. Any thread may call it. */
   public void setCachePolicy(CachePolicy policy) {
     cachePolicy = policy;
+  }
+
+  public void setSegmentSource(SegmentSource source) {
+    segmentSource = source;
   }
 
   /** Only for the appending thread. */
@@ -106,6 +115,10 @@ public final class RecordLog implements AutoCloseable {
   /** Returns the number under which the next record's extension will be stored. */
   long allocateExtension() {
     return extensionCount++;
+  }
+
+  void startSharedExtensions() {
+    extensionCount = Math.max(extensionCount, Archive.FIRST_SHARED_GROUP);
   }
 
   long appendRecord(byte[] record) {
@@ -139,19 +152,40 @@ public final class RecordLog implements AutoCloseable {
     return position >= ringStartPosition ? record : null;
   }
 
-  byte @Nullable [] readRecord(long position) {
+  /** Waits for a segment that the source is fetching if {@code isUrgent}, and otherwise throws. */
+  byte @Nullable [] readRecord(long position, boolean isUrgent) {
     byte[] recent = readRecentRecord(position);
     if (recent != null) {
       return recent;
     }
+    while (true) {
+      try {
+        return readStoredRecord(position);
+      } catch (IOException e) {
+        health.requireHealthy();
+        if (!(e instanceof UnreadableSegmentException unreadable)
+            || !segmentSource.requestSegment(
+                directory.relativize(unreadable.getFile()).toString(),
+                unreadable.getFile(),
+                isUrgent)) {
+          throw health.recordFailure("read record " + position + " in " + directory, e);
+        }
+        if (!isUrgent) {
+          throw new Archive.UnavailableException(
+              "the replica has not yet fetched the archive segment with record " + position);
+        }
+        LockSupport.parkNanos(FETCH_POLL_NANOS);
+      }
+    }
+  }
+
+  private byte @Nullable [] readStoredRecord(long position) throws IOException {
     watchdog.startRead();
     try {
       byte[] record = files.readRecord(position);
       // After close, the directory may already belong to another store.
       health.requireHealthy();
       return record;
-    } catch (IOException e) {
-      throw health.recordFailure("read record " + position + " in " + directory, e);
     } finally {
       watchdog.finishRead();
     }

@@ -25,12 +25,14 @@ import org.offpay.io.CorruptStorageException;
 import org.offpay.io.FileAppender;
 import org.offpay.io.FileAppender.CachePolicy;
 import org.offpay.io.FileIo;
+import org.offpay.io.FileScanner;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The files of a {@link SlotLog}. A segment is a run of fixed-size slots, named after the position
- * of its first one. Only the last segment is ever appended to, and never after it has been
+ * of its first one. It ends at a multiple of the segment's slot count, so that replicas with the
+ * same slots have the same files. Only the last segment is ever appended to, and it is never
  * hard-linked. One thread writes; any thread reads.
  */
 final class SegmentFiles implements AutoCloseable {
@@ -40,7 +42,7 @@ final class SegmentFiles implements AutoCloseable {
 
   private final Path directory;
   private final int slotLength;
-  private final long maxSegmentBytes;
+  private final int segmentSlotCount;
   private final NavigableSet<Long> firstPositions = new ConcurrentSkipListSet<>();
   private final LoadingCache<Long, FileChannel> readChannels;
 
@@ -51,10 +53,10 @@ final class SegmentFiles implements AutoCloseable {
   private @Nullable SegmentWriter tail;
   private boolean exceedsCachedRate;
 
-  SegmentFiles(Path directory, int slotLength, long maxSegmentBytes) throws IOException {
+  SegmentFiles(Path directory, int slotLength, int segmentSlotCount) throws IOException {
     this.directory = Files.createDirectories(directory);
     this.slotLength = slotLength;
-    this.maxSegmentBytes = maxSegmentBytes;
+    this.segmentSlotCount = segmentSlotCount;
     try (DirectoryStream<Path> files = Files.newDirectoryStream(directory)) {
       for (Path file : files) {
         firstPositions.add(parseFirstPosition(file));
@@ -68,17 +70,59 @@ final class SegmentFiles implements AutoCloseable {
             .build(position -> FileChannel.open(resolveSegment(directory, position)));
   }
 
+  /**
+   * Replaces a snapshot's last segment with a copy that takes further slots, unless it is full or
+   * damaged. Call it before any read or append.
+   */
+  void reopenTail(long endPosition) throws IOException {
+    if (firstPositions.isEmpty()
+        || firstPositions.last() / segmentSlotCount != endPosition / segmentSlotCount) {
+      return;
+    }
+    long firstPosition = firstPositions.last();
+    Path file = resolveSegment(directory, firstPosition);
+    if (Files.size(file) != (endPosition - firstPosition) * slotLength) {
+      return;
+    }
+    try {
+      SegmentVerifier.verifySegment(file);
+    } catch (IOException e) {
+      LOGGER.warn("Starting a new segment after a damaged one: {}", e.toString());
+      return;
+    }
+    Path link = Files.move(file, directory.resolveSibling("tail.tmp"));
+    SegmentWriter copy = createTail(firstPosition, CachePolicy.BYPASS);
+    FileScanner.scanFile(link, chunk -> copy.appendSlots(chunk, CachePolicy.BYPASS));
+    Files.delete(link);
+  }
+
   /** Appends whole slots, of which the first has {@code position}. */
   void appendSlots(long position, ByteBuffer slots, CachePolicy preferredPolicy)
       throws IOException {
-    CachePolicy cachePolicy = exceedsCachedRate ? CachePolicy.BYPASS : preferredPolicy;
-    if (tail == null) {
-      writeBuffer = Objects.requireNonNullElseGet(writeBuffer, FileAppender::allocateBuffer);
-      tail = new SegmentWriter(resolveSegment(directory, position), cachePolicy, writeBuffer);
-      firstPositions.add(position);
+    for (long next = position; slots.hasRemaining(); ) {
+      CachePolicy cachePolicy = exceedsCachedRate ? CachePolicy.BYPASS : preferredPolicy;
+      int slotCount =
+          (int)
+              Math.min(slots.remaining() / slotLength, segmentSlotCount - next % segmentSlotCount);
+      SegmentWriter writer = tail == null ? createTail(next, cachePolicy) : tail;
+      writer.appendSlots(slots.slice(slots.position(), slotCount * slotLength), cachePolicy);
+      slots.position(slots.position() + slotCount * slotLength);
+      next += slotCount;
+      if (next % segmentSlotCount == 0) {
+        sealTail();
+      }
     }
-    tail.appendSlots(slots, cachePolicy);
-    sealTailIfAtLeast(maxSegmentBytes);
+  }
+
+  /** Returns the segment of {@code position} if it spans a whole range, and otherwise null. */
+  @Nullable Path findFullSegment(long position, long endPosition) {
+    long firstPosition = position - position % segmentSlotCount;
+    long nextPosition =
+        Objects.requireNonNullElse(firstPositions.higher(firstPosition), endPosition);
+    return firstPositions.contains(firstPosition)
+            && nextPosition - firstPosition == segmentSlotCount
+        ? resolveSegment(directory, firstPosition)
+        : null;
   }
 
   /** Fills {@code slot} from a written position, or returns false if its segment was deleted. */
@@ -118,7 +162,7 @@ final class SegmentFiles implements AutoCloseable {
         return;
       }
       if (nextPosition == null) {
-        sealTailIfAtLeast(0);
+        sealTail();
       }
       firstPositions.remove(firstPosition);
       checksums.remove(firstPosition);
@@ -127,12 +171,9 @@ final class SegmentFiles implements AutoCloseable {
     }
   }
 
-  /**
-   * Hard-links the segments and returns the known checksums. A short tail is copied, so that a
-   * quiet shard has few files.
-   */
+  /** Hard-links the sealed segments, copies the tail, and returns the known checksums. */
   Map<Path, Long> exportTo(Path targetDirectory) throws IOException {
-    sealTailIfAtLeast(maxSegmentBytes / 16);
+
     Files.createDirectories(targetDirectory);
     for (long firstPosition : firstPositions) {
       Path source = resolveSegment(directory, firstPosition);
@@ -155,8 +196,15 @@ final class SegmentFiles implements AutoCloseable {
     return firstPositions.stream().map(position -> resolveSegment(directory, position)).toList();
   }
 
-  private void sealTailIfAtLeast(long sizeBytes) throws IOException {
-    if (tail != null && tail.getSizeBytes() >= sizeBytes) {
+  private SegmentWriter createTail(long firstPosition, CachePolicy cachePolicy) throws IOException {
+    writeBuffer = Objects.requireNonNullElseGet(writeBuffer, FileAppender::allocateBuffer);
+    tail = new SegmentWriter(resolveSegment(directory, firstPosition), cachePolicy, writeBuffer);
+    firstPositions.add(firstPosition);
+    return tail;
+  }
+
+  void sealTail() throws IOException {
+    if (tail != null) {
       checksums.put(firstPositions.last(), tail.getChecksum());
       exceedsCachedRate = tail.exceedsCachedRate();
       tail.close();

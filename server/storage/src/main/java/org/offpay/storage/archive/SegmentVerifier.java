@@ -11,6 +11,7 @@ import java.util.function.LongConsumer;
 import org.offpay.io.CorruptStorageException;
 import org.offpay.io.FileIo;
 import org.offpay.io.FileScanner;
+import org.offpay.ledger.store.Archive;
 
 /** Checks the segments of an archive against the checksums of their slots. */
 public final class SegmentVerifier {
@@ -28,6 +29,22 @@ public final class SegmentVerifier {
 
   public static boolean isSegment(String fileName) {
     return fileName.endsWith(SegmentFiles.SUFFIX);
+  }
+
+  public static boolean holdsBodies(String name) {
+    return name.startsWith(RecordFiles.BODIES_DIRECTORY + "/");
+  }
+
+  /** Returns whether the file {@code name} of a store spans a whole range of slots. */
+  public static boolean isFullSegment(String name, long sizeBytes, int segmentSlotCount) {
+    try {
+      return isSegment(name)
+          && sizeBytes == (long) segmentSlotCount * getSlotLength(Path.of(name))
+          && SegmentFiles.parseFirstPosition(Path.of(name)) % segmentSlotCount == 0
+          && !name.startsWith(RecordFiles.WHOLE_RECORDS_DIRECTORY + "/");
+    } catch (CorruptStorageException e) {
+      return false;
+    }
   }
 
   public static void verifySegment(Path file) throws IOException {
@@ -50,15 +67,25 @@ public final class SegmentVerifier {
         });
   }
 
-  /** Checks that the segments in {@code directory} have no gap and end where {@code state} says. */
-  public static void verifyContinuity(Path directory, ArchiveState state) throws IOException {
+  /**
+   * Checks that the segments in {@code directory} have no gap and end where {@code state} says.
+   *
+   * @param fetchedSlotCount a segment that spans this many slots may still be short; 0 allows none
+   */
+  public static void verifyContinuity(Path directory, ArchiveState state, int fetchedSlotCount)
+      throws IOException {
     verifyContinuity(
-        directory.resolve(RecordFiles.WHOLE_RECORDS_DIRECTORY), state.wholeRecordCount());
-    verifyContinuity(directory.resolve(RecordFiles.BODIES_DIRECTORY), state.endPosition());
-    verifyContinuity(directory.resolve(RecordFiles.EXTENSIONS_DIRECTORY), state.extensionCount());
+        directory.resolve(RecordFiles.WHOLE_RECORDS_DIRECTORY), state.wholeRecordCount(), 0);
+    verifyContinuity(
+        directory.resolve(RecordFiles.BODIES_DIRECTORY), state.endPosition(), fetchedSlotCount);
+    verifyContinuity(
+        directory.resolve(RecordFiles.EXTENSIONS_DIRECTORY),
+        state.extensionCount(),
+        fetchedSlotCount);
   }
 
-  private static void verifyContinuity(Path directory, long endPosition) throws IOException {
+  private static void verifyContinuity(Path directory, long endPosition, int fetchedSlotCount)
+      throws IOException {
     // Retention deletes segments from the start, and may have deleted all.
     List<Path> files = Files.exists(directory) ? FileIo.listDirectory(directory) : List.of();
     long expectedEnd = endPosition;
@@ -66,7 +93,10 @@ public final class SegmentVerifier {
       Path file = files.get(index);
       long firstPosition = SegmentFiles.parseFirstPosition(file);
       long actualEnd = firstPosition + Files.size(file) / getSlotLength(file);
-      if (actualEnd != expectedEnd) {
+      boolean mayBeShort =
+          expectedEnd == Archive.FIRST_SHARED_GROUP
+              || (fetchedSlotCount > 0 && expectedEnd - firstPosition == fetchedSlotCount);
+      if (actualEnd > expectedEnd || (actualEnd < expectedEnd && !mayBeShort)) {
         throw new CorruptStorageException(
             file, "it ends at slot " + actualEnd + "; expected " + expectedEnd);
       }

@@ -24,12 +24,15 @@ final class SlotLog implements AutoCloseable {
       int contentLength,
       long endPosition,
       int maxPendingCount,
-      long maxSegmentBytes)
+      int segmentSlotCount)
       throws IOException {
     this.contentLength = contentLength;
     this.endPosition = endPosition;
     writtenPosition = endPosition;
-    segments = new SegmentFiles(directory, contentLength + Integer.BYTES, maxSegmentBytes);
+    segments = new SegmentFiles(directory, contentLength + Integer.BYTES, segmentSlotCount);
+    if (maxPendingCount > 0) {
+      segments.reopenTail(endPosition);
+    }
     pendingSlots = ByteBuffer.allocate(maxPendingCount * (contentLength + Integer.BYTES));
   }
 
@@ -56,13 +59,26 @@ final class SlotLog implements AutoCloseable {
   /** Returns a slot, which starts with its content, or null if it has been deleted. */
   byte @Nullable [] readSlot(long position) throws IOException {
     byte[] slot = new byte[contentLength + Integer.BYTES];
-    if (!segments.readSlot(position, slot)) {
-      return null;
+    try {
+      if (!segments.readSlot(position, slot)) {
+        return null;
+      }
+      if (!isIntact(position, slot)) {
+        throw new IOException("checksum mismatch");
+      }
+      return slot;
+    } catch (IOException e) {
+      Path file = segments.findFullSegment(position, writtenPosition);
+      throw file == null ? e : new UnreadableSegmentException(file, e);
     }
-    if (!isIntact(position, slot)) {
-      throw new IOException("checksum mismatch");
-    }
-    return slot;
+  }
+
+  /** Leaves a gap before the next slot. */
+  void skipTo(long position) throws IOException {
+    flush(CachePolicy.BYPASS);
+    segments.sealTail();
+    endPosition = position;
+    writtenPosition = position;
   }
 
   void deleteBefore(long position) throws IOException {

@@ -75,7 +75,7 @@ public final class BackupFollower implements AutoCloseable {
     this.schedule = schedule;
     this.reporter = reporter;
     progress = loadProgress(directory, admin.getDirectory().readConfig().clusterId());
-    latestBase = directory.listBases().stream().reduce((older, newer) -> newer).orElse(null);
+    latestBase = directory.findLatestBase().orElse(null);
     lock =
         DirectoryLock.acquire(
             directory.path(), "another follower is writing to " + directory.path());

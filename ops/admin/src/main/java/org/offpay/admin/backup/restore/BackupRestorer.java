@@ -3,6 +3,7 @@ package org.offpay.admin.backup.restore;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -89,7 +90,7 @@ public record BackupRestorer(
     if (!options.isRehearsal()) {
       requireStoppedCluster();
     }
-    base.verifyFiles();
+    base.verifyFiles(ReplayedShard::isDeferred);
     try (StagedCluster staged = new StagedCluster(directory.getPath());
         ReplayedCluster cluster = new ReplayedCluster(base, staged.getWorkDirectory())) {
       BackupContent content = cluster.replayLogs(backup, options.untilMillis());
@@ -147,6 +148,7 @@ public record BackupRestorer(
         records.forEach(copy -> copy.copyFrom(offlineDirectory));
       }
       installReplicas(cluster, staged.getDirectory());
+      installArchiveSource(base, staged.getDirectory());
       installPacketCopies(staged.getDirectory());
       new PendingFoundings(staged.getDirectory()).addRestoredShards();
       staged.publishFiles();
@@ -247,6 +249,24 @@ public record BackupRestorer(
         installer.restoreReplica(
             nodeDirectory, nodeDirectory.resolve(FileNames.DATA_DIRECTORY), shard.id(), files);
       }
+    }
+  }
+
+  /** The nodes copy the deferred segments from there while they settle. */
+  private static void installArchiveSource(BaseBackup base, ClusterDirectory directory)
+      throws IOException {
+    if (base.manifest().shards().stream()
+        .flatMap(shard -> shard.files().stream())
+        .noneMatch(ReplayedShard::isDeferred)) {
+      return;
+    }
+    for (Topology.Node node : directory.readTopology().nodes()) {
+      DurableFiles.write(
+          directory
+              .getServerDirectory(ServerId.ofNode(node.id()))
+              .resolve(FileNames.DATA_DIRECTORY)
+              .resolve(FileNames.ARCHIVE_SOURCE),
+          (base.directory().toAbsolutePath().normalize() + "\n").getBytes(StandardCharsets.UTF_8));
     }
   }
 

@@ -4,22 +4,28 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
-import org.apache.commons.io.FileUtils;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
+import org.offpay.admin.backup.BackupManifest.BackupFile;
 import org.offpay.admin.backup.BaseBackup;
 import org.offpay.admin.backup.log.SavedLogReader;
 import org.offpay.io.CorruptStorageException;
+import org.offpay.io.DeferredFiles;
+import org.offpay.io.FileChecksum;
 import org.offpay.ledger.CausalReplay;
 import org.offpay.ledger.Ledger;
 import org.offpay.ledger.api.query.ShardState;
 import org.offpay.storage.ShardStore;
+import org.offpay.storage.SnapshotVerifier;
 import org.offpay.storage.StoreLimits;
 import org.offpay.storage.engine.DatabaseEnvironment;
 
@@ -28,6 +34,10 @@ final class ReplayedShard implements Closeable {
   private final int shard;
   private final ShardStore store;
   private final Ledger ledger;
+
+  /** The segments that are still empty in the store, by name. */
+  private final Map<String, BackupFile> deferredFiles = new ConcurrentHashMap<>();
+
   private @Nullable SavedLogReader log;
   private byte @Nullable [] nextEntry;
   private @Nullable CorruptStorageException damage;
@@ -43,8 +53,9 @@ final class ReplayedShard implements Closeable {
     if (shard < base.manifest().shards().size()) {
       // A store hard-links its snapshot, and the backup may be on another file system.
       Path copy = directory.resolve("base");
-      FileUtils.copyDirectory(base.getShardDirectory(shard).toFile(), copy.toFile());
+      copyBase(base, copy);
       store = ShardStore.restoreSnapshot(environment, StoreLimits.DEFAULT, storeDirectory, copy);
+      store.setSegmentSource((name, file, isUrgent) -> copySegment(base, name, file));
     } else {
       store = ShardStore.createEmpty(environment, StoreLimits.DEFAULT, storeDirectory);
     }
@@ -56,6 +67,11 @@ final class ReplayedShard implements Closeable {
       store.close();
       throw e;
     }
+  }
+
+  /** Returns whether a restore leaves {@code file} to the nodes, which check it as they copy it. */
+  static boolean isDeferred(BackupFile file) {
+    return file.crc32() != null && SnapshotVerifier.isDeferrable(file.name(), file.sizeBytes());
   }
 
   Ledger getLedger() {
@@ -103,6 +119,46 @@ final class ReplayedShard implements Closeable {
   void saveSnapshot(Path directory) throws IOException {
     Files.createDirectories(directory);
     ledger.flush(() -> store.saveSnapshot(directory)).join();
+    DeferredFiles.writeTo(
+        directory,
+        deferredFiles.values().stream()
+            .map(
+                file ->
+                    new DeferredFiles.Entry(file.name(), file.sizeBytes(), file.combineChecksums()))
+            .toList());
+  }
+
+  private void copyBase(BaseBackup base, Path copy) throws IOException {
+    for (BackupFile file : base.manifest().shards().get(shard).files()) {
+      Path target = copy.resolve(file.name());
+      Files.createDirectories(requireNonNull(target.getParent()));
+      if (isDeferred(file)) {
+        Files.createFile(target);
+        deferredFiles.put(file.name(), file);
+      } else {
+        Files.copy(base.getShardDirectory(shard).resolve(file.name()), target);
+      }
+    }
+  }
+
+  /** Fills a deferred segment that an entry of the log reads. */
+  private synchronized boolean copySegment(BaseBackup base, String name, Path target) {
+    BackupFile file = deferredFiles.remove(name);
+    if (file == null) {
+      return false;
+    }
+    Path source = base.getShardDirectory(shard).resolve(name);
+    try {
+      try (OutputStream output = Files.newOutputStream(target)) {
+        Files.copy(source, output);
+      }
+      if (FileChecksum.computeValue(target) != file.combineChecksums()) {
+        throw new CorruptStorageException(source, "its checksum differs from the manifest's");
+      }
+      return true;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private void readNextEntry() throws IOException {
