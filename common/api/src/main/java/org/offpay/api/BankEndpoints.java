@@ -435,6 +435,18 @@ public final class BankEndpoints {
           Parameter.CURSOR,
           Parameter.UNTIL,
           Parameter.FEE_WALLET);
+  public static final Endpoint<Void, TotalsPage> SUM_WALLET =
+      TABLE.addRead(
+          "sumWallet",
+          Access.AUDITOR,
+          "/v1/bank/wallets/{wallet}/totals",
+          TotalsPage.class,
+          "Sum one wallet's takings over a period or a part of the feed",
+          Parameter.CURSOR,
+          Parameter.UNTIL,
+          Parameter.FROM_MILLIS,
+          Parameter.TO_MILLIS,
+          Parameter.FEE_WALLET);
   public static final Endpoint<DayClosing, BusinessDay> CLOSE_DAY =
       TABLE.addWrite(
           "closeDay",

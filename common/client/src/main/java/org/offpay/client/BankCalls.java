@@ -322,6 +322,18 @@ public final class BankCalls {
         .build();
   }
 
+  /** Uses only the cursors and the times of {@code range}. */
+  public static ApiCall<TotalsPage> sumWallet(
+      WalletId wallet, StatementQuery range, @Nullable WalletId feeWallet) {
+    return startCall(BankEndpoints.SUM_WALLET, wallet)
+        .with(Parameter.CURSOR, range.cursor())
+        .with(Parameter.UNTIL, range.until())
+        .with(Parameter.FROM_MILLIS, range.fromMillis())
+        .with(Parameter.TO_MILLIS, range.toMillis())
+        .with(Parameter.FEE_WALLET, feeWallet)
+        .build();
+  }
+
   public static ApiCall<BusinessDay> closeDay(DayClosing closing) {
     return CallBuilder.of(BankEndpoints.CLOSE_DAY).build(closing);
   }

@@ -24,6 +24,7 @@ import org.offpay.api.bank.DevicePage;
 import org.offpay.api.bank.WalletDetails;
 import org.offpay.api.bank.WalletSettings;
 import org.offpay.api.day.BusinessDay;
+import org.offpay.api.day.TotalsPage;
 import org.offpay.api.day.WalletTotals;
 import org.offpay.api.fraud.PaymentRole;
 import org.offpay.api.history.Cursor;
@@ -199,20 +200,18 @@ final class Lookups {
     StatementQuery query =
         StatementQuery.of(day.startCursor(), Validation.MAX_BATCH_SIZE).withUntil(day.endCursor());
     while (System.nanoTime() - deadlineNanos < 0) {
-      StatementPage page;
+      TotalsPage page;
       try {
-        page = bank.execute(BankCalls.getStatement(wallet, query));
+        page = bank.execute(BankCalls.sumWallet(wallet, query, day.feeWallet()));
       } catch (ApiException e) {
-        if (e.hasCode(ErrorCode.CURSOR_LOST)) {
+        if (e.hasCode(ErrorCode.CURSOR_LOST) || e.hasCode(ErrorCode.FEED_TRUNCATED)) {
           break;
         }
         throw e;
       }
-      for (StatementEntry entry : page.entries()) {
-        totals = totals.plus(WalletTotals.ofEntry(wallet, entry, day.feeWallet()));
-      }
-      if (page.truncated() || !page.hasMore()) {
-        return page.truncated() ? Optional.empty() : Optional.of(totals);
+      totals = totals.plus(page.rows().get(0));
+      if (!page.hasMore()) {
+        return Optional.of(totals);
       }
       query = query.withCursor(page.nextCursor());
     }

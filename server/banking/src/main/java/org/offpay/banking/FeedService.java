@@ -24,16 +24,19 @@ import org.offpay.api.history.EventPage;
 import org.offpay.api.history.FeedSettings;
 import org.offpay.api.history.LedgerEvent;
 import org.offpay.api.history.StatementEntry;
+import org.offpay.api.history.StatementQuery;
 import org.offpay.ledger.api.Limits;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.command.SetAccountEvents;
 import org.offpay.ledger.api.feed.FeedPage;
+import org.offpay.ledger.api.feed.FeedRecord;
 import org.offpay.ledger.api.query.CheckAccountEvents;
 import org.offpay.ledger.api.query.ListAccountEvents;
 import org.offpay.ledger.api.query.ReadFeed;
 import org.offpay.ledger.api.query.ReadShard;
 import org.offpay.ledger.api.query.ReadWallet;
 import org.offpay.ledger.api.query.ReadWalletReferences;
+import org.offpay.ledger.api.query.SumStatement;
 import org.offpay.protocol.WalletId;
 import org.offpay.transport.Futures;
 
@@ -64,6 +67,62 @@ public final class FeedService {
       @Nullable Cursor cursor, @Nullable Cursor until, @Nullable WalletId feeWallet) {
     return readFeed(new PageRange(cursor, until, MAX_SUMMED_EVENT_COUNT))
         .thenApplyAsync(page -> sumPage(page, feeWallet), bank.workers());
+  }
+
+  /** As {@link #sumFeed}, for one wallet. A page covers far more, because the shards sum sales. */
+  public CompletableFuture<TotalsPage> sumWallet(
+      WalletId wallet, StatementQuery query, @Nullable WalletId feeWallet) {
+    PageRange range = new PageRange(query.cursor(), query.until(), query.limit());
+    return bank.ledger()
+        .callHomeShard(wallet, new ReadWallet(wallet))
+        .thenCompose(
+            registered ->
+                bank.mapShards(
+                    shard ->
+                        bank.ledger()
+                            .callShard(
+                                shard,
+                                new SumStatement(
+                                    wallet,
+                                    range.getStartPosition(shard),
+                                    range.getEndPosition(shard),
+                                    Objects.requireNonNullElse(query.fromMillis(), 0L),
+                                    Objects.requireNonNullElse(query.toMillis(), Long.MAX_VALUE)))))
+        .thenApplyAsync(sums -> combineSums(wallet, range, sums, feeWallet), bank.workers());
+  }
+
+  private static TotalsPage combineSums(
+      WalletId wallet,
+      PageRange range,
+      List<SumStatement.Result> sums,
+      @Nullable WalletId feeWallet) {
+    PageRange.checkCursor(
+        range.cursor(), sums.stream().map(sum -> sum.otherRecords().endPosition()).toList());
+    WalletTotals totals = WalletTotals.createEmpty(wallet);
+    long eventCount = 0;
+    for (int shard = 0; shard < sums.size(); shard++) {
+      SumStatement.Result sum = sums.get(shard);
+      totals =
+          totals.plus(
+              new WalletTotals(wallet, sum.saleCount(), sum.gross(), 0, 0, 0, 0, sum.gross()));
+      for (FeedRecord record : sum.otherRecords().records()) {
+        totals =
+            totals.plus(sumEvent(wallet, EventConversion.convertRecord(shard, record), feeWallet));
+      }
+      eventCount += sum.saleCount() + sum.otherRecords().records().size();
+    }
+    return new TotalsPage(
+        List.of(totals),
+        eventCount,
+        new Cursor(sums.stream().map(sum -> sum.otherRecords().nextPosition()).toList()),
+        sums.stream().anyMatch(SumStatement.Result::hasMore));
+  }
+
+  private static WalletTotals sumEvent(
+      WalletId wallet, LedgerEvent event, @Nullable WalletId feeWallet) {
+    StatementEntry.Annotations bankView =
+        new StatementEntry.Annotations(null, null, null, null, /* isForBank= */ true);
+    return WalletTotals.ofEntry(wallet, StatementEntry.of(wallet, event, bankView), feeWallet);
   }
 
   /** Makes one call to each shard that has a wallet of {@code page}. */
@@ -133,8 +192,6 @@ public final class FeedService {
   }
 
   private static TotalsPage sumPage(EventPage page, @Nullable WalletId feeWallet) {
-    StatementEntry.Annotations bankView =
-        new StatementEntry.Annotations(null, null, null, null, /* isForBank= */ true);
     Map<WalletId, WalletTotals> totals = new LinkedHashMap<>();
     for (LedgerEvent event : page.events()) {
       Stream.of(event.wallet(), event.recipient())
@@ -142,11 +199,7 @@ public final class FeedService {
           .distinct()
           .forEach(
               wallet ->
-                  totals.merge(
-                      wallet,
-                      WalletTotals.ofEntry(
-                          wallet, StatementEntry.of(wallet, event, bankView), feeWallet),
-                      WalletTotals::plus));
+                  totals.merge(wallet, sumEvent(wallet, event, feeWallet), WalletTotals::plus));
     }
     return new TotalsPage(
         List.copyOf(totals.values()), page.events().size(), page.nextCursor(), page.hasMore());

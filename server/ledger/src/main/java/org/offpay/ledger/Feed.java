@@ -51,6 +51,7 @@ final class Feed {
   private final ShardFormat format;
   private final Archive archive;
   private final RowQueue pins;
+  private final BlockTotals totals;
   private final NavigableMap<String, FeedCursor> cursors = new TreeMap<>();
   private final byte[] paymentRecord = new byte[FeedCodec.RECORD_LENGTH];
   private FeedPositions positions;
@@ -67,6 +68,7 @@ final class Feed {
     this.format = format;
     this.archive = archive;
     this.pins = new RowQueue(rows, Table.ARCHIVE_PIN);
+    this.totals = new BlockTotals(rows);
     this.positions = readPositions(rows);
     this.timeRuns = TimeRuns.read(rows);
     this.startPosition = state.startPosition();
@@ -93,6 +95,10 @@ final class Feed {
             Integer.MAX_VALUE,
             (key, value) ->
                 new FeedPositions.Gap(Table.getField(key, 0), Cbor.decode(value, Long.class))));
+  }
+
+  BlockTotals getTotals() {
+    return totals;
   }
 
   FeedPositions getPositions() {
@@ -197,6 +203,11 @@ final class Feed {
     archive.indexSerial(payment.getPayer(), payment.getSerial(), position);
     if (isSettled) {
       archive.indexWallet(payment.getPayee(), position);
+      if (payment.getPayee() == payment.getPayer()) {
+        totals.addOtherRecord(payment.getPayee(), position);
+      } else {
+        totals.addSale(payment.getPayee(), payment.getAmount());
+      }
     }
     if (isPosted(payment.getSerial()) && !(isSettled && payment.getPayee() == payment.getPayer())) {
       archive.indexWallet(payment.getPayer(), position);
@@ -234,6 +245,7 @@ final class Feed {
     long position = appendRecord(record, sender, sender.value());
     if (!recipient.equals(sender)) {
       archive.indexWallet(recipient.value(), position);
+      totals.addOtherRecord(recipient.value(), position);
     }
     if (format.isAtLeast(EntryFormat.V5)) {
       for (long key : DevicePostings.listTransferKeys(record)) {
@@ -351,6 +363,7 @@ final class Feed {
     selectFirstGroup();
     long position = advanceEnd(archive.append(record));
     archive.indexWallet(postingKey, position);
+    totals.addOtherRecord(postingKey, position);
     if (attribution != null) {
       annotateLastRecord(wallet, new EventNote(attribution, "", null));
     }
@@ -370,6 +383,9 @@ final class Feed {
     if (position != endPosition) {
       throw new IllegalStateException(
           "the archive appended at position " + position + ", but the feed ends at " + endPosition);
+    }
+    if (position % BlockTotals.BLOCK_RECORD_COUNT == 0 && format.isAtLeast(EntryFormat.V6)) {
+      totals.startBlock(position, startPosition);
     }
     return endPosition++;
   }

@@ -35,6 +35,7 @@ import org.offpay.ledger.api.query.ScanQuery;
 import org.offpay.ledger.api.query.ScanStatement;
 import org.offpay.ledger.api.query.ShardState;
 import org.offpay.ledger.api.query.SnapshotQuery;
+import org.offpay.ledger.api.query.SumStatement;
 import org.offpay.ledger.store.Archive;
 import org.offpay.ledger.store.RowStore;
 import org.offpay.protocol.WalletId;
@@ -69,6 +70,7 @@ public final class Ledger {
         query ->
             new StatementScan(openArchive(), query, getFirstPostedSerial(query.wallet()))
                 .readPage());
+    scanHandlers.add(SumStatement.class, this::sumStatement);
     scanHandlers.add(ReadNames.class, this::readNames);
     scanHandlers.add(ListAccountEvents.class, query -> openArchive().listAccountEvents(query));
     scanHandlers.add(
@@ -323,6 +325,15 @@ public final class Ledger {
   }
 
   /** A wallet pays only on its home shard, so elsewhere its posting list has all of its records. */
+  private SumStatement.Result sumStatement(SumStatement query) {
+    long wallet = query.wallet().value();
+    return new StatementSum(
+            openArchive(),
+            query,
+            block -> callLocked(() -> shard.feed.getTotals().findSummary(block, wallet)))
+        .sumPage();
+  }
+
   private long getFirstPostedSerial(WalletId wallet) {
     return wallet.shard() != shard.number
         ? 0

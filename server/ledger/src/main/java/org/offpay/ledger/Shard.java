@@ -224,6 +224,7 @@ final class Shard {
   void flush() {
     resident.flushOldest(Integer.MAX_VALUE);
     clock.flush(rows);
+    feed.getTotals().flush();
     if (format.isAtLeast(EntryFormat.V6)) {
       expiry.flush(rows);
     }

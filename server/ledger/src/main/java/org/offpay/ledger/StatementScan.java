@@ -48,7 +48,8 @@ final class StatementScan {
     long end =
         Math.max(
             start, Math.min(retained.positions().toIndex(query.toPosition()), retained.endIndex()));
-    TimeRuns.IndexRange range = retained.timeRuns().findRange(archive, query, start, end);
+    TimeRuns.IndexRange range =
+        retained.timeRuns().findRange(archive, query.fromMillis(), query.toMillis(), start, end);
     fromIndex = range.fromIndex();
     toIndex = range.toIndex();
     filtersTime = !range.isExact();

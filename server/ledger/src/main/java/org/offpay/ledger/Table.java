@@ -155,6 +155,10 @@ enum Table {
   HELD_REFUND_COUNT(58),
   /** Wallet: the serial from which its posting list has all payments that it made. */
   FIRST_POSTED_SERIAL(70),
+  /** Block, wallet: a {@link BlockTotals.Summary}. */
+  BLOCK_TOTAL(131),
+  /** The entries of the last block of {@link BlockTotals}. */
+  OPEN_BLOCK(132),
   /** Archive index: the start of one of the {@link TimeRuns}, with the shard's time before it. */
   TIME_RUN(71),
   /**

@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.offpay.ledger.api.Cbor;
 import org.offpay.ledger.api.feed.FeedCodec;
-import org.offpay.ledger.api.query.ScanStatement;
 import org.offpay.ledger.store.Archive;
 import org.offpay.ledger.store.RowReader;
 
@@ -44,9 +43,10 @@ record TimeRuns(List<Start> starts) {
     return starts.isEmpty() ? Long.MAX_VALUE : starts.get(0).index();
   }
 
-  /** Returns the part of the given indexes that holds the records of the query's period. */
-  IndexRange findRange(Archive archive, ScanStatement query, long fromIndex, long toIndex) {
-    if (query.fromMillis() == 0 && query.toMillis() == Long.MAX_VALUE) {
+  /** Returns the part of the given indexes that holds the records of the period. */
+  IndexRange findRange(
+      Archive archive, long fromMillis, long toMillis, long fromIndex, long toIndex) {
+    if (fromMillis == 0 && toMillis == Long.MAX_VALUE) {
       return new IndexRange(fromIndex, toIndex, true);
     }
     long[] bounds =
@@ -54,15 +54,13 @@ record TimeRuns(List<Start> starts) {
             .map(index -> Math.min(Math.max(index, fromIndex), toIndex))
             .toArray();
     // A record from before the first run has a later time only if the clocks were ahead.
-    boolean needsUnordered =
-        starts.isEmpty() || query.fromMillis() <= starts.get(0).previousMillis();
+    boolean needsUnordered = starts.isEmpty() || fromMillis <= starts.get(0).previousMillis();
     IndexRange range = new IndexRange(needsUnordered ? fromIndex : bounds[0], bounds[0], false);
     for (int run = 1; run < bounds.length; run++) {
-      long first = findIndex(archive, query.fromMillis(), bounds[run - 1], bounds[run]);
+      long first = findIndex(archive, fromMillis, bounds[run - 1], bounds[run]);
       range =
           range.extendWith(
-              new IndexRange(
-                  first, findIndex(archive, query.toMillis(), first, bounds[run]), true));
+              new IndexRange(first, findIndex(archive, toMillis, first, bounds[run]), true));
     }
     return range;
   }

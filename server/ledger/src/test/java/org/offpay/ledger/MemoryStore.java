@@ -31,6 +31,7 @@ final class MemoryStore implements RowStore, Archive {
   private long endPosition;
   private long firstGroup;
   long visitedSerialCount;
+  long readRecordCount;
 
   private record IndexKey(long wallet, long number) implements Comparable<IndexKey> {
     @Override
@@ -161,6 +162,7 @@ final class MemoryStore implements RowStore, Archive {
 
   @Override
   public byte[] read(long position) {
+    readRecordCount++;
     return records.get(position);
   }
 

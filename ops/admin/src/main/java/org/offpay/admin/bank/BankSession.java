@@ -20,6 +20,8 @@ import org.offpay.api.bank.WalletDetails;
 import org.offpay.api.claim.Claim;
 import org.offpay.api.claim.ClaimPage;
 import org.offpay.api.claim.OpenWritePage;
+import org.offpay.api.day.TotalsPage;
+import org.offpay.api.day.WalletTotals;
 import org.offpay.api.history.Cursor;
 import org.offpay.api.history.EventPage;
 import org.offpay.api.history.LedgerEvent;
@@ -118,6 +120,21 @@ public record BankSession(
       cursor = page.nextCursor();
     } while (page.hasMore());
     return cursor;
+  }
+
+  /** Adds up the pages of {@link BankCalls#sumWallet}. */
+  public WalletTotals sumWallet(WalletId wallet, StatementQuery range, @Nullable WalletId feeWallet)
+      throws IOException {
+    WalletTotals totals = WalletTotals.createEmpty(wallet);
+    TotalsPage page = null;
+    do {
+      page =
+          execute(
+              BankCalls.sumWallet(
+                  wallet, page == null ? range : range.withCursor(page.nextCursor()), feeWallet));
+      totals = totals.plus(page.rows().get(0));
+    } while (page.hasMore());
+    return totals;
   }
 
   /** Returns the wallet's retained account events, oldest first. */

@@ -24,6 +24,7 @@ import picocli.CommandLine.Command;
       ImportProfilesCommand.class,
       EnrolmentCodesCommand.class,
       StatementCommand.class,
+      TotalsCommand.class,
       CamtCommand.class,
       DayCommand.class,
       PaymentCommand.class,

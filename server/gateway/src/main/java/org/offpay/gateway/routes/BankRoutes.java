@@ -282,6 +282,13 @@ final class BankRoutes {
                 ? feed.readFeed(request.getPageRange()).thenCompose(feed::addReferences)
                 : feed.readFeed(request.getPageRange()));
     routes.addRoute(
+        BankEndpoints.SUM_WALLET,
+        request ->
+            feed.sumWallet(
+                request.getWallet(),
+                request.getStatementQuery(),
+                request.findParameter(Parameter.FEE_WALLET).orElse(null)));
+    routes.addRoute(
         BankEndpoints.SUM_FEED,
         request ->
             feed.sumFeed(

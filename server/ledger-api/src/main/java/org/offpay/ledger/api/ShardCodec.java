@@ -113,6 +113,7 @@ import org.offpay.ledger.api.query.ReadWallet;
 import org.offpay.ledger.api.query.ReadWalletReferences;
 import org.offpay.ledger.api.query.ReadWalletSettings;
 import org.offpay.ledger.api.query.ScanStatement;
+import org.offpay.ledger.api.query.SumStatement;
 
 /**
  * Encodes requests and replies as one tag byte followed by {@link Cbor}. Decoding malformed bytes
@@ -241,7 +242,8 @@ public final class ShardCodec {
           EraseRegistration.class,
           ReadWalletSettings.class,
           ReadStatementSources.class,
-          ReadSyncState.class);
+          ReadSyncState.class,
+          SumStatement.class);
 
   private static final ClassValue<Class<?>> RESULT_TYPES =
       new ClassValue<>() {

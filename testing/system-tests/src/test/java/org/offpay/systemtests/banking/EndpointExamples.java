@@ -34,6 +34,7 @@ import org.offpay.api.claim.ClaimRequest;
 import org.offpay.api.day.DayClosing;
 import org.offpay.api.fraud.PaymentRole;
 import org.offpay.api.history.FeedSettings;
+import org.offpay.api.history.StatementQuery;
 import org.offpay.api.policy.Controls;
 import org.offpay.api.policy.VersionedPolicy;
 import org.offpay.api.snapshot.AuditResult;
@@ -189,6 +190,7 @@ record EndpointExamples(
           BankCalls.recordAudit(
               AuditResult.of(AuditResult.Scope.TOTALS, cluster.test.getBank().takeSnapshot(), 0));
       case "readFeed" -> BankCalls.readFeedWithReferences(null, null, 1_000);
+      case "sumWallet" -> BankCalls.sumWallet(wallet, StatementQuery.of(null, 1), null);
       case "sumFeed" -> BankCalls.sumFeed(null, null, wallet);
       case "closeDay" ->
           BankCalls.closeDay(new DayClosing("2020-01-31", "Asia/Kolkata", "22:00", null));

@@ -71,6 +71,12 @@ class LargeArchiveTest {
     test.assertLedgerConsistent();
     assertThat(Files.mismatch(getSegment(nodes.get(2)), getSegment(nodes.get(0)))).isEqualTo(-1);
 
+    assertThat(
+            test.runCommand(
+                "bank", "totals", payee.toString(), "--from=2000-01-01", "--to=2999-01-01"))
+        .containsPattern("Sales +200000")
+        .containsPattern("Net +2000.00");
+
     // A base shares the segment with the previous one unless that copy is damaged.
     test.runCommand("backup", "create", root.resolve("first").toString());
     flipBit(root.resolve("first/shard-0/" + SEGMENT));

@@ -10,6 +10,7 @@ public sealed interface ScanQuery<R> extends Query<R>
     permits ReadFeed,
         ReadStatement,
         ScanStatement,
+        SumStatement,
         ReadNames,
         ListAccountEvents,
         ReadWalletReferences,
