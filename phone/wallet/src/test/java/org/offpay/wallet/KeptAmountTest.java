@@ -6,6 +6,7 @@ import static org.offpay.wallet.TestBank.DAY_MILLIS;
 import static org.offpay.wallet.TestBank.INITIAL_BALANCE;
 
 import java.io.IOException;
+import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -143,6 +144,39 @@ class KeptAmountTest {
     keepAmount(buyer, 1_000);
 
     assertThat(buyer.online.synchronize().resumedWrite()).isEqualTo(SyncResult.ResumedWrite.NONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void synchronize_randomSalesGapsAndLostAnswers_neverExceedsAndRestoresTheAmount(long seed)
+      throws IOException {
+    Random random = new Random(seed);
+    // With an odd seed, the balance soon cannot fund a merge.
+    long amount = seed % 2 == 0 ? 10_000 : INITIAL_BALANCE * 2 / 3;
+    keepAmount(buyer, amount);
+    long spentAmount = 0;
+    for (int step = 0; step < 40; step++) {
+      bank.advanceTime(random.nextInt(4) == 0 ? random.nextInt(3) * DAY_MILLIS : 60_000);
+      long price =
+          Math.min(1 + random.nextInt(4_000), buyer.wallet.getSummary().computeMaxPaymentAmount());
+      if (price > 0) {
+        spentAmount += buyer.payAmount(seller, price).payment().amount();
+      }
+      bank.setDropsAnswers(random.nextInt(3) == 0);
+      try {
+        buyer.online.synchronize();
+      } catch (IOException e) {
+        assertThat(bank.dropsAnswers()).isTrue();
+      }
+      assertThat(buyer.wallet.getSummary().computeSpendableAmount()).isLessThanOrEqualTo(amount);
+    }
+    bank.setDropsAnswers(false);
+    buyer.online.synchronize();
+    buyer.online.synchronize();
+
+    long spendableAmount = buyer.wallet.getSummary().computeSpendableAmount();
+    assertThat(spendableAmount).isBetween(amount - amount / 10, amount);
+    assertFunds(buyer, spendableAmount, spendableAmount + spentAmount);
   }
 
   @Test
