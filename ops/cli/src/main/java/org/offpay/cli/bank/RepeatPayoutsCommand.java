@@ -1,5 +1,7 @@
 package org.offpay.cli.bank;
 
+import static java.util.stream.Collectors.joining;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -94,14 +96,14 @@ final class RepeatPayoutsCommand extends BankApiCommand {
     }
     bank.execute(BankCalls.confirmRepeatedPayouts());
     writeOutput(
-        "%d payouts are withdrawn, under the references %s. 'day pay' may continue.%n"
+        "%d payouts are withdrawn%s. 'day pay' may continue.%n"
             .formatted(
                 payouts.size() - openCount,
                 payouts.stream()
-                    .map(TransactionRequest::externalReference)
+                    .map(payout -> " (" + payout.externalReference() + ")")
                     .distinct()
                     .sorted()
-                    .toList()));
+                    .collect(joining())));
     if (openCount > 0) {
       throw new IllegalStateException(
           openCount

@@ -32,6 +32,7 @@ import org.offpay.admin.ServerId;
 import org.offpay.api.ApiException;
 import org.offpay.api.bank.AccountStatus;
 import org.offpay.api.bank.ChargebackRequest;
+import org.offpay.api.bank.SalesBlockChange;
 import org.offpay.api.bank.StatusChange;
 import org.offpay.api.bank.TransactionRequest;
 import org.offpay.api.bank.TransferRequest;
@@ -99,6 +100,7 @@ class ConsoleTest {
     checkDoubleSpend(payer, doubleSpend.body(), payments.get(0).body());
     checkWrongInput(payments.get(7).body());
 
+    checkControls();
     checkChartAcrossOutage(payer.createPayment(PAYMENT_COUNT, payee, 1));
     checkFailures();
   }
@@ -127,8 +129,34 @@ class ConsoleTest {
     assertThat(console.getCard("Shards")).containsText("The leader of 2 of 2 is unknown");
   }
 
+  private void checkControls() throws IOException {
+    SampleWallet wallet = test.getBank().createWallet("controlled");
+    test.runCommand(
+        "bank",
+        "policy",
+        "--approval-threshold=5000",
+        "--profile=basic",
+        "--profile-daily-load=50");
+    test.getBank()
+        .getBankApi()
+        .execute(
+            BankCalls.changeSalesBlock(wallet.id(), new SalesBlockChange(true, "block", null)));
+    test.tryCommand(
+            "bank", "deposit", wallet.name(), "6000", "--reference=large", "--reason=<b>salary")
+        .requireFailure();
+
+    page.getByText("Controls").click();
+    assertThat(console.getCard("Waiting for a second person"))
+        .containsText(
+            Pattern.compile("operator.*Deposit.*large.*<b>salary.*6,?000.00 EUR", Pattern.DOTALL));
+    assertThat(console.getCard("Limit profiles")).containsText("50.00 EUR");
+    console.getCard("Waiting for a second person").getByRole(AriaRole.LINK).click();
+    assertThat(page.locator("h1")).containsText("Sales blocked");
+    page.getByText("Overview").click();
+  }
+
   private void checkAccessToken() {
-    for (String name : List.of("overview", "wallet", "statement", "payment", "days")) {
+    for (String name : List.of("overview", "wallet", "statement", "payment", "days", "controls")) {
       String url = link.resolve("/api/" + name).toString();
       assertThat(page.request().get(url).status()).as(name).isEqualTo(401);
       RequestOptions authorized =
