@@ -40,3 +40,9 @@ is now made if it enables one that does.
 
 A move used to restart its 30 minutes whenever its status text changed, which a download that keeps restarting does for ever. Progress is now a new maximum of the replica's
 applied index or of its bytes on disk. A node of 0.7.0 reports no bytes, so a download to one must end within 30 minutes, or the command be repeated.
+A member that votes but still fetches the archive counts only by its missing bytes, since its index and size grow anyway. No replica that is up leaves its shard until the others are complete.
+
+## Recorded history
+
+`run_recovery.py --only-healing`, seed 1, at 100 payments/s with a delay of 20 s, on three cores of an overloaded machine: the site's three replicas were replaced 68 s after its loss,
+although the healer and the spare were killed meanwhile. The site had them back 102 s after it was ready again, amid further faults. No check found a violation in 169,062 uploads.

@@ -14,6 +14,7 @@ public final class ProgressTimer {
 
   private long maxAppliedIndex;
   private long maxDiskBytes;
+  private long minMissingBytes = Long.MAX_VALUE;
   private long stalledMillis;
   private long blockedMillis;
 
@@ -31,14 +32,20 @@ public final class ProgressTimer {
       long elapsedMillis) {
     long appliedIndex = 0;
     long diskBytes = 0;
+    long missingBytes = 0;
     for (int nodeId : nodeIds) {
       ReplicaStatus replica = shard.replicas().get(nodeId);
-      if (replica != null && !isBlocked) {
+      if (replica != null && replica.caughtUp()) {
+        // Its index and size grow with the shard, whether or not it fetches the archive.
+        missingBytes += replica.missingBytes();
+      } else if (replica != null && !isBlocked) {
         appliedIndex += replica.appliedIndex();
         diskBytes += load.getDiskBytes(nodeId, replica.shard());
       }
     }
-    if (appliedIndex > maxAppliedIndex || diskBytes > maxDiskBytes) {
+    boolean hasFetched = missingBytes > 0 && missingBytes < minMissingBytes;
+    if (hasFetched || appliedIndex > maxAppliedIndex || diskBytes > maxDiskBytes) {
+      minMissingBytes = hasFetched ? missingBytes : minMissingBytes;
       maxAppliedIndex = Math.max(maxAppliedIndex, appliedIndex);
       maxDiskBytes = Math.max(maxDiskBytes, diskBytes);
       stalledMillis = 0;

@@ -79,6 +79,11 @@ public final class ShardMove {
   public Step selectStep(
       Topology topology, ShardStatus status, ClusterLoad load, long elapsedMillis) {
     newNodeIds.addAll(status.listJoiningNodes());
+    List<Integer> leavingIds = listMissing(status.placement(), target);
+    // A replica that is down supplies no segment, so its replacement need not wait.
+    if (leavingIds.isEmpty() || !leavingIds.stream().allMatch(status::isDown)) {
+      newNodeIds.addAll(status.listFetchingNodes());
+    }
     newNodeIds.retainAll(status.placement().replicas());
     remainingHandoverMillis -= elapsedMillis;
 

@@ -126,6 +126,13 @@ public record ShardStatus(
     return placement.replicas().stream().filter(nodeId -> !listMembers().contains(nodeId)).toList();
   }
 
+  /** Returns the nodes of the placement that vote, but are still fetching the archive. */
+  List<Integer> listFetchingNodes() {
+    return placement.replicas().stream()
+        .filter(nodeId -> isCaughtUp(nodeId) && !isComplete(nodeId))
+        .toList();
+  }
+
   /** Returns whether the node reports no replica, or a failed one. */
   public boolean isDown(int nodeId) {
     ReplicaStatus replica = replicas.get(nodeId);

@@ -86,6 +86,38 @@ class ShardMoveTest {
     assertThat(ShardMove.findCancellation(status)).contains(createShard(OLD_IDS, 0));
   }
 
+  @Test
+  void selectStep_repeatedWhileAMemberLacksSegments_waitsUntilItStopsFetching() {
+    ShardMove move = createMove(EXCHANGED);
+    List<Integer> memberIds = EXCHANGED.replicas();
+    Map<Integer, ReplicaStatus> replicas = createMembers(memberIds);
+    for (int minute = 0; minute <= 90; minute++) {
+      long missingBytes = Math.max(1, 61 - minute);
+      replicas.put(
+          5,
+          new ReplicaStatus(
+              1,
+              ReplicaRole.FOLLOWER,
+              1,
+              0,
+              memberIds,
+              minute,
+              minute,
+              true,
+              List.of(),
+              "",
+              0,
+              0,
+              0,
+              0,
+              missingBytes));
+      ShardStatus status = new ShardStatus(EXCHANGED, 0, replicas);
+
+      assertThat(move.selectStep(TOPOLOGY, status, ClusterLoad.UNKNOWN, MINUTE_MILLIS))
+          .isInstanceOf(minute < 90 ? ShardMove.Wait.class : ShardMove.Fail.class);
+    }
+  }
+
   /** Returns the first failure in two hours, or else the last step. */
   private static ShardMove.Step runDownload(ShardMove move, IntToLongFunction bytesByMinute) {
     for (int minute = 0; ; minute++) {

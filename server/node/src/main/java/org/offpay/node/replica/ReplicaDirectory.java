@@ -1,8 +1,8 @@
 package org.offpay.node.replica;
 
-import java.nio.file.InvalidPathException;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.Optional;
 import org.offpay.cluster.config.FileNames;

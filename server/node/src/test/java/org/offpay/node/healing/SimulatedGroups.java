@@ -208,7 +208,8 @@ final class SimulatedGroups {
               0,
               0,
               0,
-              0, 0));
+              0,
+              0));
     }
     return new NodeStatus(node.id(), 0, replicas, 0);
   }
