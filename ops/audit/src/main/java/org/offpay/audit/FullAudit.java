@@ -45,7 +45,11 @@ public final class FullAudit {
    * @param isComplete whether to replay all retained events although there is a checkpoint
    * @param baseline an export with the opening balances, which implies {@code isComplete}
    */
-  public record Options(Path checkpointDirectory, boolean isComplete, @Nullable Path baseline) {}
+  public record Options(Path checkpointDirectory, boolean isComplete, @Nullable Path baseline) {
+    boolean isContinued() {
+      return !isComplete && baseline == null;
+    }
+  }
 
   /**
    * {@code cursor} is that of the opening balances, and {@code balancesFrom} that of their origin.
@@ -74,7 +78,8 @@ public final class FullAudit {
       }
       Checkpoint checkpoint = new Checkpoint(directory);
       try {
-        return auditLedger(options, checkpoint, findUsableHeader(checkpoint), directory, reader);
+        return auditLedger(
+            options, checkpoint, findUsableHeader(checkpoint, options), directory, reader);
       } catch (UnusableCheckpointException e) {
         noticeListener.accept(
             "Auditing all events, because the checkpoint is unusable: " + e.getMessage());
@@ -99,7 +104,7 @@ public final class FullAudit {
       Snapshot initial = bank.executeScan(BankCalls.takeSnapshot());
       Path baseline = options.baseline();
       Cursor oldest = readOldestCursor();
-      boolean isContinued = saved != null && baseline == null && !options.isComplete();
+      boolean isContinued = saved != null && options.isContinued();
       Opening opening;
       FeedReplay replay;
       if (isContinued) {
@@ -180,7 +185,8 @@ public final class FullAudit {
   }
 
   /** A checkpoint beyond the end of the feed fails the audit: verified events have disappeared. */
-  private @Nullable Header findUsableHeader(Checkpoint checkpoint) throws IOException {
+  private @Nullable Header findUsableHeader(Checkpoint checkpoint, Options options)
+      throws IOException {
     Header header;
     try {
       header = checkpoint.findHeader().orElse(null);
@@ -199,11 +205,12 @@ public final class FullAudit {
     try {
       readPage(header.cursor(), header.cursor());
     } catch (ApiException e) {
-      if (e.hasCode(ErrorCode.INVALID_REQUEST)) {
-        violations.addViolation(
-            "the feed lacks events that an earlier audit verified: " + e.getMessage());
-      } else if (!e.hasCode(ErrorCode.CURSOR_LOST)) {
+      if (!e.hasCode(ErrorCode.CURSOR_LOST) && !e.hasCode(ErrorCode.INVALID_REQUEST)) {
         throw e;
+      }
+      if (e.hasCode(ErrorCode.INVALID_REQUEST) && options.isContinued()) {
+        violations.addViolation(
+            "the feed lacks events that an earlier audit verified: " + e.getProblem().detail());
       }
       throw new UnusableCheckpointException(e.getProblem().detail());
     }

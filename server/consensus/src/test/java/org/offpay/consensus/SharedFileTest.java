@@ -135,6 +135,19 @@ class SharedFileTest extends ClusterTestBase {
   }
 
   @Test
+  void scrub_everyMemberDamagedAndTheLogWaitsForTheFile_repairsItsLinksFromParity()
+      throws IOException {
+    suspendFetches();
+    for (TestNode node : cluster.listStartedNodes()) {
+      flipByte(getFile(node, "a"), 5);
+    }
+    node3.process.stateMachine().applyGate.close();
+    cluster.commitValues(1);
+
+    cluster.listStartedNodes().forEach(node -> waitForFile(node, "a", 1));
+  }
+
+  @Test
   void requestFile_notTheSnapshotsFile_isRefused() throws IOException {
     Path copy = Files.copy(getFile(node1, "a"), node1.directory.resolve("copy"));
 

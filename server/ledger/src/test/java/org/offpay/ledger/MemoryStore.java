@@ -33,6 +33,9 @@ final class MemoryStore implements RowStore, Archive {
   long visitedSerialCount;
   long readRecordCount;
 
+  /** The records before this position are in a segment that has not been fetched. */
+  long fetchedPosition;
+
   private record IndexKey(long wallet, long number) implements Comparable<IndexKey> {
     @Override
     public int compareTo(IndexKey other) {
@@ -163,6 +166,9 @@ final class MemoryStore implements RowStore, Archive {
   @Override
   public byte[] read(long position) {
     readRecordCount++;
+    if (position < fetchedPosition) {
+      throw new UnavailableException("record " + position + " is not fetched");
+    }
     return records.get(position);
   }
 

@@ -199,6 +199,19 @@ class SettlementTest {
   }
 
   @Test
+  void findStoredDecisions_recordIsNotFetchedYet_defersItsCopyAndItsConflict() {
+    shard.settle(first);
+    shard.store.fetchedPosition = Long.MAX_VALUE;
+
+    for (TestPayment payment : List.of(first, createNext(first, 0, 2))) {
+      assertThat(
+              shard.ledger.findStoredDecisions(
+                  payment.bytes(), shard.ledger.screenAllowances(payment.bytes()), () -> false))
+          .containsExactly(Decision.DEFERRED);
+    }
+  }
+
+  @Test
   void findStoredDecisions_overdueWithSerialThatIsNotIssued_leavesItToTheLog() {
     byte[] batch = createNext(first, 100_000, 1).bytes();
 

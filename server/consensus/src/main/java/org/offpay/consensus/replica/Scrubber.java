@@ -25,6 +25,7 @@ final class Scrubber {
 
   private static final long MIN_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long MAX_PAUSE_NANOS = TimeUnit.MINUTES.toNanos(10);
+  private static final long SNAPSHOT_TIMEOUT_SECONDS = 30;
   private static final long DAMAGE_POLL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** Shorter delays accumulate, because a wake-up costs more than a small read. */
@@ -142,9 +143,16 @@ final class Scrubber {
     }
   }
 
-  /** A snapshot that is refused leaves the damage, so the caller tries again. */
+  /**
+   * A snapshot that is refused leaves the damage, so the caller tries again. It cannot start while
+   * an entry waits for a damaged shared file, which only the caller's other repairs may supply.
+   */
   private void saveSnapshot() {
-    replica.takeSnapshot().exceptionally(error -> null).join();
+    replica
+        .takeSnapshot()
+        .orTimeout(SNAPSHOT_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .exceptionally(error -> null)
+        .join();
   }
 
   private void recordRepair(String action) {

@@ -18,8 +18,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The {@link FileParity} of each snapshot file, named after that file's size and checksum. Members
- * share few files, so this is the only repair if every member's snapshot is damaged. A parity file
- * is not synced: the scrubber replaces a missing or damaged one.
+ * each have their own database files, so this is the only repair if every member's snapshot is
+ * damaged. A parity file is not synced: the scrubber replaces a missing or damaged one.
  */
 record ParityStore(Path directory) {
   private static final Logger logger = LoggerFactory.getLogger(ParityStore.class);
@@ -58,9 +58,10 @@ record ParityStore(Path directory) {
 
   /**
    * Replaces the damaged {@code file} with a copy that has the manifest's checksum, or throws and
-   * leaves it unchanged.
+   * leaves it unchanged. A shared file is overwritten, because the next snapshot takes it over from
+   * the state machine's hard link without reading it.
    */
-  void repairFile(StoredSnapshot snapshot, SnapshotFile file) throws IOException {
+  void repairFile(StoredSnapshot snapshot, SnapshotFile file, boolean isShared) throws IOException {
     FileParity parity =
         findParity(file).orElseThrow(() -> new IOException(resolveParity(file) + " is not valid"));
     Path target = snapshot.getFilesDirectory().resolve(file.name());
@@ -72,6 +73,10 @@ record ParityStore(Path directory) {
         output.force(true);
       }
       copy.verifyIn(snapshot.directory());
+      if (isShared) {
+        SharedFileFetcher.overwriteFile(copyPath, target);
+        return;
+      }
       DurableFiles.createDirectories(requireNonNull(target.getParent()));
       Files.move(copyPath, target, StandardCopyOption.ATOMIC_MOVE);
       DurableFiles.syncParent(target);

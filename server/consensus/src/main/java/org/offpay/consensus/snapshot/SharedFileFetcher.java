@@ -305,7 +305,8 @@ public final class SharedFileFetcher implements SharedFileSource {
     }
   }
 
-  private static void overwriteFile(Path source, Path target) throws IOException {
+  /** Moves the content of {@code source} into {@code target} and all of its hard links. */
+  static void overwriteFile(Path source, Path target) throws IOException {
     DurableFiles.createDirectories(requireNonNull(target.getParent()));
     try (FileChannel output = FileIo.openOrCreate(target)) {
       output.truncate(Files.copy(source, Channels.newOutputStream(output)));

@@ -229,7 +229,7 @@ public final class SnapshotIntegrity {
 
   private void repairFile(StoredSnapshot snapshot, SnapshotFile file) {
     try {
-      store.getParities().repairFile(snapshot, file);
+      store.getParities().repairFile(snapshot, file, store.isShared(file));
       missingFiles.remove(file);
       verifyFile(snapshot, file.name());
     } catch (IOException e) {
