@@ -46,3 +46,5 @@ A member that votes but still fetches the archive counts only by its missing byt
 
 `run_recovery.py --only-healing`, seed 1, at 100 payments/s with a delay of 20 s, on three cores of an overloaded machine: the site's three replicas were replaced 68 s after its loss,
 although the healer and the spare were killed meanwhile. The site had them back 102 s after it was ready again, amid further faults. No check found a violation in 169,062 uploads.
+The whole run with seed 2, which first replaces every node by command, found none in 426,687 uploads and 75 faults. Its first attempt ended on a fault of the script, which assumed the id that a repeated `add-node` chooses.
+Both runs preceded the archive's separation from the snapshot. No latency was measured during healing.
