@@ -64,6 +64,8 @@ Sending those phones over HTTPS would shorten it, and was not built, because a c
 The slow gateway kept up with its third in each run, because three cores cannot offer more load. So this shows that neither kind of phone is worse off, but not the saturated case
 that cost 15 s. Only unit tests cover the refusals that decide that case.
 
+Stopped for 1.8 s of every 2 instead, on the new servers, new phones had a p99 of 0.44 s (max 1.31) and those of 0.7.0 one of 1.09 s (max 1.18).
+
 ## Load balancers
 
 | Question | Chosen | Rejected |
