@@ -152,10 +152,9 @@ final class CapacityMeter {
         saturatedSampleCount >= SATURATED_SAMPLE_COUNT && busyThreadCount >= MIN_BUSY_THREAD_COUNT
             ? saturatedSampleCount * SAMPLE_INTERVAL_MILLIS
             : 0;
-    double speed =
-        saturatedMillis > 0
-            ? currentSpeed
-            : (slowNominalNanos + PRIOR_NANOS) / (slowBusyNanos + PRIOR_NANOS);
+    // The minimum, so that contention which slows all nodes does not make this one look better.
+    double recentSpeed = (slowNominalNanos + PRIOR_NANOS) / (slowBusyNanos + PRIOR_NANOS);
+    double speed = saturatedMillis > 0 ? currentSpeed : Math.min(currentSpeed, recentSpeed);
     load =
         new LeaderLoad(
             threadCount * speed * usage.efficiency(),

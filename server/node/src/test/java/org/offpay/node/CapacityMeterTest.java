@@ -64,6 +64,16 @@ class CapacityMeterTest {
     assertThat(meter.getLoad().capacity()).isCloseTo(THREAD_COUNT, withinPercentage(1));
   }
 
+  @Test
+  void takeSample_slowsDownWithoutSaturation_reportsThatAtOnce() {
+    takeSamples(200, 0.5, 1);
+
+    takeSamples(20, 0.5, 0.2);
+
+    assertThat(meter.getLoad().isSaturated()).isFalse();
+    assertThat(meter.getLoad().capacity()).isLessThan(0.3 * THREAD_COUNT);
+  }
+
   private void takeSamples(int sampleCount, double utilization, double speed) {
     long busyNanos = (long) (utilization * THREAD_COUNT * INTERVAL_NANOS);
     for (int index = 0; index < sampleCount; index++) {
