@@ -28,10 +28,9 @@ The times are those of the whole commands, with the start of their JVMs.
 
 At this size the fixed costs are a large part of the 9 to 11 s, so these figures are not the sustained rate, which has not been measured.
 
+[Later](shared-segments.md), the follower's log got the same window, and the fixed timeout of a snapshot's installation went.
+
 ## What remains
 
-- The follower's log is still read one chunk of 1 MiB at a time for each shard.
-- SOFAJRaft's request to install a snapshot still times out after 5 minutes. The download continues, unless the leader has a newer snapshot by then.
-  A much longer timeout would also delay the retry after a follower has lost the request.
 - A move takes any change of its replica's status for progress, so a download that fails and restarts for ever may never time it out.
 - A download that starts while another has filled the queue takes that delay for the path's, and adds its own 50 ms.

@@ -57,6 +57,8 @@ tests:
       - { series: 'offpay_gateway_upload_duration_seconds_bucket{le="0.5"}', values: 0+100x10 }
       - { series: 'offpay_gateway_upload_duration_seconds_bucket{le="+Inf"}', values: 0+100x10 }
       - { series: 'offpay_shard_damaged_files{shard="2"}', values: 1+0x10 }
+      - { series: 'offpay_shard_missing_bytes{shard="2"}', values: 100+0x10 }
+      - { series: 'offpay_shard_missing_bytes{shard="3"}', values: 100-1x10 }
       - { series: 'offpay_shard_repairs_total{shard="2"}', values: 0 1+0x9 }
       - { series: 'offpay_document_repairs_total', values: 0 1+0x9 }
       - { series: 'offpay_node_table_used_bytes{table="allowances"}', values: 81+0x10 }
@@ -92,6 +94,7 @@ tests:
           - { labels: '{alertname="OffpayOutboxAgeHigh"}', value: 1 }
           - { labels: '{alertname="OffpayUploadLatencyHigh"}', value: 1 }
           - { labels: '{alertname="OffpayDamageNotRepaired"}', value: 1 }
+          - { labels: '{alertname="OffpayArchiveIncomplete"}', value: 1 }
           - { labels: '{alertname="OffpayDamageRepaired"}', value: 2 }
           - { labels: '{alertname="OffpayAllowanceMemoryLow"}', value: 1 }
           - { labels: '{alertname="OffpayAllowancesRefused"}', value: 1 }

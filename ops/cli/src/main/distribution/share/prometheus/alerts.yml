@@ -136,6 +136,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has damaged files of shard {{ $labels.shard }}, and has not repaired them yet."
 
+      - alert: OffpayArchiveIncomplete
+        expr: offpay_shard_missing_bytes > 0 and offpay_shard_missing_bytes >= offpay_shard_missing_bytes offset 5m
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} lacks archive segments of shard {{ $labels.shard }}, and is fetching none."
+
       - alert: OffpayDamageRepaired
         # Not increase(), which would miss a repair before the first scrape. A restart ends the alert.
         expr: offpay_shard_repairs_total > 0 or offpay_document_repairs_total > 0
