@@ -154,7 +154,9 @@ final class LeaderAllocator {
 
   /** A transfer costs time, which two saturated nodes regain only if they differ greatly. */
   private static double getMinGain(LeaderLoad load, Candidate member) {
-    return load.saturatedMillis() < LASTING_SATURATION_MILLIS || member.report().isSaturated()
+    return load.saturatedMillis() < LASTING_SATURATION_MILLIS
+            || member.report().isSaturated()
+            || member.report().isBackingOff()
         ? MIN_DOUBTFUL_SHEDDING_GAIN
         : MIN_SHEDDING_GAIN;
   }
@@ -189,11 +191,12 @@ final class LeaderAllocator {
 
   private boolean canServe(Candidate member, LeaderLoad load) {
     double pressureRatio = member.getPressureWithOneMore() / getPressure(load);
+    double maxPressureRatio = member.report().isBackingOff() ? 1 / MIN_DOUBTFUL_SHEDDING_GAIN : 1;
     boolean hasRoom =
         !member.report().isBackingOff() && load.utilization() * pressureRatio < LOW_UTILIZATION;
     return !member.report().isSaturated()
         && member.isWithinSlowStart()
-        && (pressureRatio <= 1 || hasRoom);
+        && (pressureRatio <= maxPressureRatio || hasRoom);
   }
 
   private double getPressure(LeaderLoad load) {

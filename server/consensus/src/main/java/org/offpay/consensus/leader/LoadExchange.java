@@ -8,12 +8,14 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.offpay.consensus.LeaderLoad;
 import org.offpay.consensus.format.Encoding;
 import org.offpay.consensus.network.GroupChannel;
 import org.offpay.consensus.network.MemberClocks;
 import org.offpay.consensus.network.MessageType;
 import org.offpay.consensus.network.PeerNetwork;
+import org.offpay.transport.RpcException;
 
 /**
  * Connects a node's {@link LeaderAllocator} to those of the nodes that follow its leaders. It polls
@@ -62,11 +64,20 @@ public final class LoadExchange {
             .thenApply(body -> Encoding.decode(body, LoadReport::readFrom))
             .whenComplete(
                 (report, error) -> {
-                  reports.compute(nodeId, (unused, previous) -> error == null ? report : null);
+                  reports.compute(
+                      nodeId, (unused, previous) -> error == null ? report : findSubstitute(error));
                   polledIds.remove(nodeId);
                 });
       }
     }
+  }
+
+  /** Only release 0.7.0 refuses a poll. A node that does not answer in time must get no leader. */
+  private static @Nullable LoadReport findSubstitute(Throwable error) {
+    return RpcException.from(error).getReason() == RpcException.Reason.FAILED
+        ? null
+        : new LoadReport(
+            Double.MIN_NORMAL, /* isSaturated= */ true, /* isBackingOff= */ true, Set.of());
   }
 
   Optional<LeaderAllocator.Move> selectMove(LeaderAllocator.Group group) {

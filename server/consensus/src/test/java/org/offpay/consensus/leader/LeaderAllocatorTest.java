@@ -109,6 +109,19 @@ class LeaderAllocatorTest {
   }
 
   @Test
+  void selectMove_preferredLeaderBacksOff_returnsOnlyForALargeGain() {
+    LeaderAllocator allocator = new LeaderAllocator(1, () -> LeaderLoad.IDLE);
+    allocator.recordRole(7, true);
+    LeaderAllocator.Group group = new LeaderAllocator.Group(7, 0, Set.of(0), Set.of(0));
+
+    assertThat(
+            allocator.selectMove(group, Map.of(0, new LoadReport(1.5, false, true, Set.of())), 0))
+        .isEmpty();
+    assertThat(allocator.selectMove(group, Map.of(0, new LoadReport(2, false, true, Set.of())), 0))
+        .isPresent();
+  }
+
+  @Test
   void selectMove_preferredLeaderWithoutAReport_getsItsLeaderBack() {
     LeaderAllocator allocator = new LeaderAllocator(1, () -> LeaderLoad.IDLE);
     allocator.recordRole(7, true);

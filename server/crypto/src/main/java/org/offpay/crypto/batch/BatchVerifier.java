@@ -45,6 +45,7 @@ public final class BatchVerifier implements AutoCloseable {
   private final int recheckInterval;
   private final LongAdder batchedCount = new LongAdder();
   private final LongAdder libraryCount = new LongAdder();
+  private final LongAdder batchCount = new LongAdder();
   private final Thread warmUpThread = new Thread(this::warmUp, "batch-verifier-warm-up");
   private final AtomicBoolean isWarmUpStarted = new AtomicBoolean();
   private volatile State state = State.WARMING_UP;
@@ -105,6 +106,11 @@ public final class BatchVerifier implements AutoCloseable {
     return batchedCount.sum();
   }
 
+  /** Returns in how many batches the equation has accepted a signature. */
+  public long getBatchCount() {
+    return batchCount.sum();
+  }
+
   /** Returns how many signatures the library has decided. */
   public long getLibraryCount() {
     return libraryCount.sum();
@@ -133,6 +139,7 @@ public final class BatchVerifier implements AutoCloseable {
 
   void recordVerdicts(int acceptedCount, int totalCount) {
     batchedCount.add(acceptedCount);
+    batchCount.add(Math.min(1, acceptedCount));
     libraryCount.add(totalCount - acceptedCount);
     if (state == State.WARMING_UP && libraryCount.sum() >= WARM_UP_DEMAND_COUNT) {
       startWarmUp();

@@ -41,6 +41,11 @@ public final class VerdictResources implements AutoCloseable {
   /** Bounds a start's reads. It covers a node's part of 100 million payments on 24 nodes. */
   private static final long MAX_LOADED_COUNT = 16_000_000;
 
+  /**
+   * Without this fixed cost, a lightly loaded node would seem slow, because its batches are small.
+   */
+  private static final long BATCH_OVERHEAD_MICROS = 5L * SignatureScheduler.LIBRARY_MICROS;
+
   final BatchVerifier batchVerifier;
   final CryptoWorkers workers;
   final DecisionTable table;
@@ -98,7 +103,8 @@ public final class VerdictResources implements AutoCloseable {
   /** Returns the time that the cryptography so far takes on one thread of the nominal speed. */
   public long getNominalNanos() {
     return TimeUnit.MICROSECONDS.toNanos(
-        batchVerifier.getBatchedCount() * SignatureScheduler.BATCHED_MICROS
+        batchVerifier.getBatchCount() * BATCH_OVERHEAD_MICROS
+            + batchVerifier.getBatchedCount() * SignatureScheduler.BATCHED_MICROS
             + batchVerifier.getLibraryCount() * SignatureScheduler.LIBRARY_MICROS
             + signatureCount.sum() * VerdictService.SIGNATURE_MICROS);
   }
