@@ -55,12 +55,33 @@ The period now explains about 16 ms of the 77. The rest was not divided up; the 
 
 ### A burst
 
-`burst.json` with `--gateways 3 --cpus 0-7`, one run of 01329ad1, **passes** in 57 s. 235 payments needed `unseen_refusal`, so the checker of 0.7.0 would have failed it.
+`burst.json` with `--gateways 3 --cpus 0-7`, one run of 01329ad1, **passes** in 57 s. 235 payments needed `unseen_refusal`, and 0.7.0 had as many late receipts, so the pass may be due to the restated limit alone.
 **The targets for speed are missed.** The best five seconds settled 124,000 a second, at which the backlog needs 39 s, so the drain took 1.5 times that. The first 25 s averaged 57,000.
 
 The servers used 462 s of CPU, which is all that eight cores have in 57 s. At the best rate a payment costs 64 us, so half of 0.7.0's 41 s is out of reach even without refusals. About a third of the CPU goes to the overload itself.
 A smaller burst on three shared cores showed 5.3 refused attempts for each phone, most with a `Retry-After` below 20 s although the backlog lasted 45 s. Two likely causes were not separated: a gateway and each shard book their returns independently, each at
 1.2 times the capacity, and a phone that one gateway refuses tries the others at once. The overflow log also makes work twice: there were 1.17 signatures for each payment.
+
+### Lasting overload
+
+`run_overload.py --capacity 12000` on 959a9001, one run each, side by side, with five servers on two cores, 10% hang-ups and two gateway faults. The best five seconds settled 7,900 a second, so the real factors were half again as high.
+
+| Offered | Settled each second under that load | Best five seconds | Reads' p99 | The benchmark's checks |
+|---|--:|--:|--:|---|
+| 24,000/s for 30 s | 4,500 to 5,800 | 7,500 | 3.6 s | **Failed** check 7. Seven other listed violations were not examined. |
+| 60,000/s for 20 s | 1,800 to 4,000 | 7,900 | 28 s | 357 late receipts, which that script tolerates. An overflow log was full. |
+| 120,000/s for 10 s | | | | Not finished within 340 s. An overflow log was full. |
+
+The history check was cut off by the same time limit. **The targets are missed:** settlement held 60 to 77% of its best rate at three times the capacity, and 23 to 51% at eight times. Reading a request and refusing it takes the same two cores
+as settling does. The simulation, which charges nothing for a refusal, keeps over 90% at factors 2, 5 and 10. Gateways and nodes on separate cores were not measured.
+
+Check 7 failed because it waited only 30 s for the refused hang-ups. By then the phones had settled most packets of the overflow log elsewhere, so its replay found only 600 to 1,000 new payments a second. That wait was
+stricter than the restated limit, and now continues while the logs shrink. The run was not repeated with that change.
+
+### The fault campaign
+
+One run each, on 72c486d3 and five shared cores. **Seed 3 passed both checkers.** Seed 2 gave no result: restarts took about 50 s, and the injector rolled back or wiped all three replicas of two shards
+before any had recovered, so those shards waited for an operator. Its late verdicts are therefore not shown to be fixed.
 
 ### Known issues
 

@@ -49,9 +49,9 @@ The known issue's case, with a simpler workload, failed on the second build even
 
 A route's waiters share one poll. `NodeRouteTest` counted 75,000 polls for 1,000 waiters before.
 
-## Open
+## What the intake had to do
 
-The limit of 256 was only a diagnosis. Beyond it a hang-up that waits for a shard gets no second copy, and nothing makes one later. The intake that replaces the spool must instead:
+[The intake](../one-intake.md#the-fault-campaign) passes the case and seed 3. The limit of 256 was only a diagnosis. Beyond it a hang-up that waits for a shard gets no second copy, and nothing makes one later. The intake that replaces the spool must instead:
 
 1. Copy from its journal in batches, with a fixed number of calls and bytes in flight to each node, whatever the number of uploads. It hedges and repeats within that limit, and catches up from a cursor.
 2. Answer `retry` without waiting when the copy is behind, and keep no object, future or timer for an upload once it is answered and in the journal.

@@ -92,6 +92,15 @@ public final class ClusterMeter {
         .sum();
   }
 
+  /** Returns the size of the running gateways' overflow logs. */
+  public double measureOverflowBytes() {
+    return scrapeMetrics().values().stream()
+        .flatMap(String::lines)
+        .filter(line -> line.startsWith("offpay_gateway_spool_size_bytes{partition=\"refused"))
+        .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
+        .sum();
+  }
+
   boolean isLocal() {
     return localCluster != null;
   }

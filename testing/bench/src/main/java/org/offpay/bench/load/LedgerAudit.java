@@ -103,8 +103,8 @@ final class LedgerAudit {
   }
 
   /**
-   * Reads the wallets of {@code payments} until they reflect them. After the timeout, returns when
-   * the last reads started.
+   * Reads the wallets of {@code payments} until they reflect them. After the timeout, which
+   * restarts while the gateways' overflow logs shrink, returns when the last reads started.
    */
   private OptionalLong waitForSettlement(int[] payments) throws InterruptedException {
     BitSet wallets = new BitSet();
@@ -115,8 +115,17 @@ final class LedgerAudit {
       }
     }
     long deadlineMicros = HistoryClock.getMicros() + SETTLEMENT_TIMEOUT_MICROS;
+    boolean hasRefusals =
+        history.uploadLogs().stream().anyMatch(log -> !log.listRefusals().isEmpty());
+    double minOverflowBytes = hasRefusals ? fixture.getMeter().measureOverflowBytes() : 0;
     for (int round = 0; ; round++) {
       long roundMicros = HistoryClock.getMicros();
+      // A refused hang-up has no deadline. Check 1 times the others by their receipts.
+      double overflowBytes = minOverflowBytes > 0 ? fixture.getMeter().measureOverflowBytes() : 0;
+      if (overflowBytes < minOverflowBytes) {
+        minOverflowBytes = overflowBytes;
+        deadlineMicros = roundMicros + SETTLEMENT_TIMEOUT_MICROS;
+      }
       ReadLog log = ReadLog.createForAllWallets(plan.activeWalletCount());
       fixture.readLedger(history.walletIds(), log);
       List<BalanceRead> reads =
