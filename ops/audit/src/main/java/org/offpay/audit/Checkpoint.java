@@ -15,11 +15,9 @@ import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.CheckedOutputStream;
+import org.offpay.admin.bank.AuditDirectory;
 import org.offpay.api.history.Cursor;
 import org.offpay.audit.AuditReport.BalanceOrigin;
-import org.offpay.io.CorruptStorageException;
-import org.offpay.io.DurableFiles;
-import org.offpay.io.FileIo;
 
 /**
  * The directory in which a passed audit leaves what the next one needs in order to continue: the
@@ -27,7 +25,7 @@ import org.offpay.io.FileIo;
  */
 final class Checkpoint {
   private static final int FORMAT_VERSION = 1;
-  private static final String STATE_FILE = "offpay-audit.state";
+
   private static final int BUFFER_BYTES = 1 << 16;
 
   /**
@@ -47,12 +45,12 @@ final class Checkpoint {
     Set<String> writeState(DataOutput output) throws IOException;
   }
 
-  private final Path directory;
+  private final AuditDirectory directory;
   private final Path stateFile;
 
   Checkpoint(Path directory) {
-    this.directory = directory;
-    stateFile = directory.resolve(STATE_FILE);
+    this.directory = new AuditDirectory(directory);
+    stateFile = this.directory.getStateFile();
   }
 
   /** Returns whether {@code cursor} is at or after {@code other} on every shard. */
@@ -82,7 +80,7 @@ final class Checkpoint {
       input.skipNBytes(Files.size(stateFile) - Long.BYTES);
       long checksum = input.getChecksum().getValue();
       if (new DataInputStream(input).readLong() != checksum) {
-        throw new CorruptStorageException(stateFile, "checksum mismatch");
+        throw new IOException(stateFile + " is damaged: checksum mismatch");
       }
     }
     try (DataInputStream input = openState()) {
@@ -102,7 +100,7 @@ final class Checkpoint {
   /** Replaces the state atomically. */
   void writeState(Header header, WalletDifferences balances, StateWriter writer)
       throws IOException {
-    Path staging = Files.createTempFile(directory, "offpay-audit", PaymentLog.SUFFIX);
+    Path staging = directory.createFile();
     CRC32C checksum = new CRC32C();
     Set<String> keptNames;
     try (DataOutputStream output =
@@ -119,16 +117,7 @@ final class Checkpoint {
       output.flush();
       output.writeLong(checksum.getValue());
     }
-    DurableFiles.sync(staging);
-    DurableFiles.rename(staging, stateFile);
-    for (Path file : FileIo.listDirectory(directory)) {
-      String name = file.getFileName().toString();
-      if (name.startsWith("offpay-audit")
-          && name.endsWith(PaymentLog.SUFFIX)
-          && !keptNames.contains(name)) {
-        Files.delete(file);
-      }
-    }
+    directory.commitState(staging, keptNames);
   }
 
   private DataInputStream openState() throws IOException {

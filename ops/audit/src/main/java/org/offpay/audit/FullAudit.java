@@ -2,6 +2,7 @@ package org.offpay.audit;
 
 import static java.util.Objects.requireNonNull;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.offpay.admin.bank.AuditDirectory;
 import org.offpay.admin.bank.BankSession;
 import org.offpay.admin.bank.ExportDirectory;
 import org.offpay.api.ApiException;
@@ -25,7 +27,6 @@ import org.offpay.audit.AuditReport.BalanceOrigin;
 import org.offpay.audit.AuditReport.Coverage;
 import org.offpay.audit.Checkpoint.Header;
 import org.offpay.client.BankCalls;
-import org.offpay.io.DirectoryLock;
 
 /** Fetches the feed, a snapshot's rows and its replicas' digests, and has them checked. */
 public final class FullAudit {
@@ -69,7 +70,7 @@ public final class FullAudit {
   /** Audits a new snapshot, and replaces the checkpoint if it finds no violation. */
   public Result auditLedger(Options options) throws IOException {
     Path directory = options.checkpointDirectory();
-    DirectoryLock lock = tryLock(directory);
+    Closeable lock = tryLock(directory);
     try (lock;
         FeedReader reader = new FeedReader(this::readPage)) {
       if (lock == null) {
@@ -175,9 +176,9 @@ public final class FullAudit {
     }
   }
 
-  private @Nullable DirectoryLock tryLock(Path directory) {
+  private @Nullable Closeable tryLock(Path directory) {
     try {
-      return DirectoryLock.acquire(directory, "another audit is using " + directory);
+      return new AuditDirectory(directory).acquireLock();
     } catch (IOException e) {
       noticeListener.accept("Auditing all events without a checkpoint; see --checkpoint: " + e);
       return null;

@@ -23,9 +23,8 @@ import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.CheckedOutputStream;
+import org.offpay.admin.bank.AuditDirectory;
 import org.offpay.api.history.Cursor;
-import org.offpay.io.CorruptStorageException;
-import org.offpay.io.DurableFiles;
 import org.offpay.protocol.Payment;
 import org.offpay.protocol.WalletId;
 import org.offpay.protocol.crypto.SecretBytes;
@@ -36,7 +35,7 @@ import org.offpay.protocol.crypto.Sha256;
  * refund may precede its payment, and a ledger's payments do not fit in memory.
  */
 final class PaymentLog implements Closeable {
-  static final String SUFFIX = ".payments";
+
   private static final int ENTRY_BYTES = 5 * Long.BYTES;
   private static final int BUFFER_BYTES = ENTRY_BYTES << 12;
 
@@ -75,7 +74,7 @@ final class PaymentLog implements Closeable {
 
   /** Adds a file to {@code directory}. Closing deletes it, unless {@link #writeState} lists it. */
   PaymentLog(Path directory) throws IOException {
-    file = Files.createTempFile(directory, "offpay-audit", SUFFIX);
+    file = new AuditDirectory(directory).createFile();
     output =
         new DataOutputStream(
             new BufferedOutputStream(
@@ -135,8 +134,7 @@ final class PaymentLog implements Closeable {
           new Part(
               input.readUTF(), input.readLong(), input.readLong(), Cursor.parse(input.readUTF()));
       if (file.resolveSibling(part.name()).toFile().length() != part.sizeBytes()) {
-        throw new CorruptStorageException(
-            file.resolveSibling(part.name()), "it is missing or short");
+        throw new IOException(file.resolveSibling(part.name()) + " is missing or short");
       }
       earlierParts.add(part);
     }
@@ -146,7 +144,7 @@ final class PaymentLog implements Closeable {
   Set<String> writeState(DataOutput state, Cursor oldestCursor, Cursor endCursor)
       throws IOException {
     output.flush();
-    DurableFiles.sync(file);
+
     List<Part> parts = new ArrayList<>(earlierParts);
     parts.add(
         new Part(file.getFileName().toString(), Files.size(file), checksum.getValue(), endCursor));
@@ -182,8 +180,7 @@ final class PaymentLog implements Closeable {
         }
       }
       if (input.getChecksum().getValue() != expectedChecksum) {
-        throw new CorruptStorageException(
-            file, "checksum mismatch; repeat the audit with --complete");
+        throw new IOException(file + " is damaged; repeat the audit with --complete");
       }
     }
     return found;
