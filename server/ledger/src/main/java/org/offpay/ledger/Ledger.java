@@ -50,6 +50,7 @@ import org.offpay.protocol.WalletId;
 public final class Ledger {
   private static final long UNSHARED_ACCOUNT_BYTES = 64 << 20;
 
+  private final SummaryCache summaries = new SummaryCache();
   private final ReentrantLock lock = new ReentrantLock();
   private final RequestHandlers scanHandlers = new RequestHandlers();
   private final Shard shard;
@@ -81,7 +82,8 @@ public final class Ledger {
     scanHandlers.add(ListDeniedAllowances.class, this::listDeniedAllowances);
     scanHandlers.add(ListPayments.class, query -> openArchive().listPayments(query));
     scanHandlers.add(
-        ReadSnapshotSummary.class, query -> readCut(query, SnapshotQueries::readSummary));
+        ReadSnapshotSummary.class,
+        query -> readCut(query, cut -> summaries.getSummary(query.epoch(), cut::readSummary)));
     scanHandlers.add(ReadSnapshotFunds.class, query -> readCut(query, cut -> cut.readFunds(query)));
     scanHandlers.add(ReadSnapshotRows.class, query -> readCut(query, cut -> cut.readRows(query)));
     scanHandlers.add(
