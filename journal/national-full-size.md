@@ -10,6 +10,8 @@ One machine runs an eighth of the storm on three nodes, so it cannot answer thes
 
 The smallest cluster that answers them is the target's: 216 server cores and 96 for the generators.
 
+[A second run](national-second-run.md) follows the redesigns that this one called for.
+
 ## Method
 
 Commit `e923524e`, one run each, on a new cluster. 15 nodes of 8 cores with 30 shards, and 24 gateways of 4 cores, in three sites 10, 20 and 30 ms apart; 12 generators of 8 cores.
