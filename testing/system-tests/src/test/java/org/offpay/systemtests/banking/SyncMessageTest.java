@@ -2,6 +2,7 @@ package org.offpay.systemtests.banking;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.offpay.systemtests.banking.SyncSections.createClaims;
 
 import java.io.IOException;
 import java.net.DatagramPacket;
@@ -25,7 +26,6 @@ import org.offpay.admin.ServerId;
 import org.offpay.admin.provision.ClusterProvisioner;
 import org.offpay.api.bank.Registration;
 import org.offpay.api.bank.TransactionRequest;
-import org.offpay.api.history.Cursor;
 import org.offpay.api.history.StatementEntry;
 import org.offpay.api.history.StatementPage;
 import org.offpay.api.wallet.AllowanceRequest;
@@ -40,11 +40,9 @@ import org.offpay.localcluster.sample.SamplePayer;
 import org.offpay.localcluster.sample.SampleWallet;
 import org.offpay.protocol.BankId;
 import org.offpay.protocol.WalletId;
-import org.offpay.protocol.WalletKey;
 import org.offpay.protocol.crypto.AesGcm;
 import org.offpay.protocol.crypto.SigningKey;
 import org.offpay.protocol.sync.DatagramToken;
-import org.offpay.protocol.sync.SyncExtensions;
 import org.offpay.protocol.sync.SyncExtensions.Tag;
 import org.offpay.protocol.sync.SyncHoldings;
 import org.offpay.protocol.sync.SyncLoad;
@@ -52,7 +50,6 @@ import org.offpay.protocol.sync.SyncRefusal;
 import org.offpay.protocol.sync.SyncRequest;
 import org.offpay.protocol.sync.SyncResponse;
 import org.offpay.protocol.sync.SyncSection;
-import org.offpay.protocol.sync.SyncSection.BalanceRead;
 import org.offpay.protocol.sync.WalletVersions;
 import org.offpay.protocol.upload.UploadResult;
 import org.offpay.sdk.OffpayPhone;
@@ -70,6 +67,7 @@ class SyncMessageTest {
   static final SharedCluster cluster =
       SharedCluster.createWithRoles(ClusterProvisioner::createCluster, 2, List.of(2));
 
+  private static final SyncSections sections = new SyncSections(cluster);
   private static final long DEPOSIT_AMOUNT = 100_000;
   private static final int SILENCE_MILLIS = 1_500;
   private static final SyncHoldings NO_HOLDINGS =
@@ -170,10 +168,11 @@ class SyncMessageTest {
                 .createSyncLoad(AllowanceRequest.of(900), 1)
                 .encode(),
             new byte[] {1})) {
-      assertThat(readUpdates(wallet, -1, "", Tag.LOAD, forged).load()).isNull();
+      assertThat(sections.readUpdates(wallet, -1, "", Tag.LOAD, forged).load()).isNull();
     }
 
-    IssuedAllowance issued = readUpdates(wallet, -1, "", Tag.LOAD, genuine.encode()).load();
+    IssuedAllowance issued =
+        sections.readUpdates(wallet, -1, "", Tag.LOAD, genuine.encode()).load();
 
     assertThat(issued)
         .isEqualTo(cluster.publicApi.execute(calls.issueAllowance(AllowanceRequest.of(100), 1)));
@@ -186,45 +185,22 @@ class SyncMessageTest {
     String cursor = "";
     for (int shard = 0; shard < 3; shard++) {
       SamplePayer payer = cluster.test.createPayer(shard);
-      long version = readStatementVersion(seller);
-      assertThat(readSales(seller, version, cursor)).isNull();
+      long version = sections.readStatementVersion(seller);
+      assertThat(sections.readSales(seller, version, cursor)).isNull();
 
       // The credit leaves the payer's shard up to a second later.
       cluster.test.settlePayment(payer.createPayment(0, seller, 100));
-      StatementPage page = readSales(seller, version, cursor);
+      StatementPage page = sections.readSales(seller, version, cursor);
 
       assertThat(page.entries()).extracting(StatementEntry::balanceChange).containsExactly(100L);
       cursor = page.nextCursor().toString();
       String nextCursor = cursor;
       TestCluster.waitUntilAsserted(
-          () -> assertThat(readSales(seller, readStatementVersion(seller), nextCursor)).isNull());
+          () ->
+              assertThat(
+                      sections.readSales(seller, sections.readStatementVersion(seller), nextCursor))
+                  .isNull());
     }
-  }
-
-  @Test
-  void statement_creditHasArrivedFromOneShard_scansThatAndTheHomeShard() throws IOException {
-    // A change of the home shard's leader loses its note, and rightly has every shard scanned.
-    assertThat(skipsUninvolvedShard() || skipsUninvolvedShard() || skipsUninvolvedShard()).isTrue();
-  }
-
-  private static boolean skipsUninvolvedShard() throws IOException {
-    SampleWallet seller = cluster.test.createWallet(1);
-    SamplePayer payer = cluster.test.createPayer(2);
-    Cursor start = readSales(seller, -1, "").nextCursor();
-    long version = readStatementVersion(seller);
-    // This moves the end of shard 0, to which a scan would advance the cursor.
-    cluster.test.createPayer(0);
-
-    cluster.test.settlePayment(payer.createPayment(0, seller, 100));
-    TestCluster.waitUntilAsserted(
-        () -> assertThat(readStatementVersion(seller)).isNotEqualTo(version));
-    StatementPage page = readSales(seller, version, start.toString());
-
-    assertThat(page.entries()).extracting(StatementEntry::balanceChange).containsExactly(100L);
-
-    assertThat(readSales(seller, -1, start.toString()).nextCursor().getPosition(0))
-        .isGreaterThan(start.getPosition(0));
-    return page.nextCursor().getPosition(0) == start.getPosition(0);
   }
 
   @Test
@@ -247,20 +223,25 @@ class SyncMessageTest {
   void status_loadsPaymentsAndUnloads_keepTheStatementVersionUntilARefund() throws IOException {
     SamplePayer payer = cluster.test.createPayer(0);
     SampleWallet payee = cluster.test.createWallet(1);
-    long initialVersion = readStatementVersion(payer.wallet());
+    long initialVersion = sections.readStatementVersion(payer.wallet());
     var sale = payer.createPayment(0, payee, 100);
     cluster.test.settlePayment(sale);
     cluster.test.settlePayment(payer.createPayment(1, payer.wallet(), 500));
-    assertThat(readStatementVersion(payer.wallet())).isNotNegative().isEqualTo(initialVersion);
+    assertThat(sections.readStatementVersion(payer.wallet()))
+        .isNotNegative()
+        .isEqualTo(initialVersion);
     cluster.test.getBank().createPayer(payer.wallet(), 10, AllowanceRequest.of(510));
-    assertThat(readStatementVersion(payer.wallet())).isEqualTo(initialVersion);
-    TestCluster.waitUntilAsserted(() -> assertThat(readStatementVersion(payee)).isEqualTo(100));
+    assertThat(sections.readStatementVersion(payer.wallet())).isEqualTo(initialVersion);
+    TestCluster.waitUntilAsserted(
+        () -> assertThat(sections.readStatementVersion(payee)).isEqualTo(100));
 
     cluster.refundPayment(payee, SharedCluster.createRefund(sale.body(), 100));
 
-    assertThat(readStatementVersion(payee)).isEqualTo(200);
+    assertThat(sections.readStatementVersion(payee)).isEqualTo(200);
     TestCluster.waitUntilAsserted(
-        () -> assertThat(readStatementVersion(payer.wallet())).isEqualTo(initialVersion + 100));
+        () ->
+            assertThat(sections.readStatementVersion(payer.wallet()))
+                .isEqualTo(initialVersion + 100));
   }
 
   @Test
@@ -271,7 +252,7 @@ class SyncMessageTest {
     byte[] packet = payer.createPayment(0, cluster.test.createWallet(1), 100).packet();
     cluster.test.getBank().uploadUntilDecided(0, List.of(packet));
     SigningKey otherKey = SharedCluster.generateKey();
-    List<SyncSection> sections =
+    List<SyncSection> invalidSections =
         List.of(
             createClaims(wallet.id(), wallet.key()).sign(getBankId(), otherKey, null, NO_HOLDINGS),
             createClaims(wallet.id(), otherKey).sign(getBankId(), otherKey, null, NO_HOLDINGS),
@@ -281,7 +262,7 @@ class SyncMessageTest {
                 .sign(getBankId(), wallet.key(), fetchToken(), null),
             createClaims(wallet.id(), wallet.key()).sign(getBankId(), wallet.key(), null, null));
 
-    for (SyncSection section : sections) {
+    for (SyncSection section : invalidSections) {
       SyncResponse response =
           sendOverHttps(new SyncRequest(List.of(packet), 0, NO_HOLDINGS, section));
 
@@ -448,46 +429,8 @@ class SyncMessageTest {
     return sendOverHttps(new SyncRequest(List.of(), 1, null, null)).tokens().get(0);
   }
 
-  private static long readStatementVersion(SampleWallet wallet) throws IOException {
-    SyncSection section =
-        createClaims(wallet.id(), wallet.key()).sign(getBankId(), wallet.key(), null, null);
-    return sendOverHttps(new SyncRequest(List.of(), 0, null, section))
-        .status()
-        .versions()
-        .statement();
-  }
-
-  private static StatementPage readSales(SampleWallet seller, long version, String cursor)
-      throws IOException {
-    return readUpdates(seller, version, cursor, Tag.CREDITS_IN_TRANSIT, new byte[0]).statement();
-  }
-
-  private static SyncUpdates readUpdates(
-      SampleWallet wallet, long statementVersion, String cursor, Tag tag, byte[] extension)
-      throws IOException {
-    SyncHoldings holdings =
-        new SyncHoldings(
-            cluster.publicApi.execute(PublicCalls.getKeys()).version(),
-            new WalletVersions(0, 0, 0, statementVersion),
-            10,
-            cursor);
-    SyncSection section =
-        createClaims(wallet.id(), wallet.key()).sign(getBankId(), wallet.key(), null, holdings);
-    SyncResponse response =
-        sendOverHttps(
-            new SyncRequest(
-                List.of(), 0, holdings, section, SyncExtensions.EMPTY.with(tag, extension)));
-    assertThat(response.refusal()).isNull();
-    return SyncUpdates.decode(response.updates());
-  }
-
   private static SyncResponse sendOverHttps(SyncRequest request) throws IOException {
     return cluster.publicApi.execute(PublicCalls.synchronize(request));
-  }
-
-  private static SyncSection.Claims createClaims(WalletId wallet, SigningKey key) {
-    return new SyncSection.Claims(
-        wallet, WalletKey.of(key), System.currentTimeMillis() + 300_000, true, BalanceRead.STRONG);
   }
 
   private static BankId getBankId() {
