@@ -221,7 +221,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <!-- Unlike Android, the verifier refuses OkHttp for catching an exception of a later version. -->
-          <argLine>-Xmx2g -XX:+UnlockDiagnosticVMOptions -XX:-BytecodeVerificationRemote -XX:TieredStopAtLevel=1 --add-opens=java.base/java.io=ALL-UNNAMED --add-opens=java.base/java.lang=ALL-UNNAMED --add-opens=java.base/jdk.internal.access=ALL-UNNAMED</argLine>
+          <argLine>-Xmx2g -XX:+UnlockDiagnosticVMOptions -XX:-BytecodeVerificationRemote -XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=256m --add-opens=java.base/java.io=ALL-UNNAMED --add-opens=java.base/java.lang=ALL-UNNAMED --add-opens=java.base/jdk.internal.access=ALL-UNNAMED</argLine>
           <!-- Maven puts no AAR on the class path. The tests use the APK's variant of OkHttp. -->
           <classpathDependencyExcludes>com.squareup.okhttp3:okhttp-jvm</classpathDependencyExcludes>
           <additionalClasspathElements>
