@@ -5,7 +5,9 @@ import static java.util.stream.Collectors.joining;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.HashMap;
@@ -45,6 +47,10 @@ public final class CertificateOperations {
   private static final Pattern CLIENT_NAME =
       Pattern.compile("(?!node-|gateway-)\\p{Alnum}[\\w.@-]{0,63}");
   private static final Pattern SERIAL_NUMBER = Pattern.compile("[0-9a-f]{32,40}");
+
+  /** Beside {@code cluster.json}, so that a name can be checked without the offline directory. */
+  private static final String CLIENT_NAMES_FILE = "client-names.txt";
+
   private static final Logger LOGGER = LoggerFactory.getLogger(CertificateOperations.class);
   private static final Duration RELOAD_TIMEOUT = Duration.ofSeconds(10);
   private static final int HANDSHAKE_TIMEOUT_MILLIS = 5_000;
@@ -121,6 +127,11 @@ public final class CertificateOperations {
       requireNotRevoked(readLatestTopology(), List.of(name));
     }
     authority.issueCertificate(new Identity(role, name), List.of());
+    Files.write(
+        directory.getPath().resolve(CLIENT_NAMES_FILE),
+        List.of(name),
+        StandardOpenOption.CREATE,
+        StandardOpenOption.APPEND);
     if (role.mayAdministerCluster()) {
       KeyFiles.writeInitialRing(
           clientDirectory, KeyRingDocument.TYPE.readInitialValue(directory.getOperatorDirectory()));
@@ -213,10 +224,12 @@ public final class CertificateOperations {
   }
 
   /**
-   * As {@link #revokeCertificates}, without the offline directory, which alone knows the issued
-   * names.
+   * As {@link #revokeCertificates}, without the offline directory.
+   *
+   * @param acceptsUnlistedName whether to revoke a name that may never have been issued
    */
-  public static Revocation revokeUnlisted(ClusterDirectory directory, String nameOrSerialNumber)
+  public static Revocation revokeWithoutAuthority(
+      ClusterDirectory directory, String nameOrSerialNumber, boolean acceptsUnlistedName)
       throws IOException {
     String serialNumber = nameOrSerialNumber.replace(":", "").toLowerCase(Locale.ROOT);
     X509Certificate own =
@@ -238,8 +251,21 @@ public final class CertificateOperations {
       throw new IllegalArgumentException(
           "no certificate can have the name or serial number " + nameOrSerialNumber);
     }
+    if (!acceptsUnlistedName && !listKnownNames(directory).contains(nameOrSerialNumber)) {
+      throw new IllegalArgumentException(
+          "nothing was revoked: neither %s nor the topology in %s has the name %s. If it is spelt as issued, letter case included, pass --unlisted"
+              .formatted(CLIENT_NAMES_FILE, directory.getPath(), nameOrSerialNumber));
+    }
     updateTopology(directory, topology -> revokeName(topology, nameOrSerialNumber));
     return new Revocation(List.of(), true);
+  }
+
+  private static List<String> listKnownNames(ClusterDirectory directory) throws IOException {
+    Path file = directory.getPath().resolve(CLIENT_NAMES_FILE);
+    return Stream.concat(
+            directory.listServers().stream().map(ServerId::toString),
+            Files.exists(file) ? Files.readAllLines(file).stream() : Stream.empty())
+        .toList();
   }
 
   /** Revokes the certificates that have been renewed, and returns their serial numbers. */

@@ -21,6 +21,7 @@ import org.offpay.api.policy.Guarantee;
 import org.offpay.ledger.api.Attribution;
 import org.offpay.ledger.api.Done;
 import org.offpay.ledger.api.RefusalCode;
+import org.offpay.ledger.api.WalletProfile;
 import org.offpay.ledger.api.WalletStatus;
 import org.offpay.ledger.api.command.AmendWallet;
 import org.offpay.ledger.api.command.Amendment;
@@ -136,10 +137,7 @@ public record AccountService(LedgerClient ledger, Policies policies, Transaction
   public CompletableFuture<WalletSettings> eraseWallet(WalletId wallet, Attribution attribution) {
     return readSettings(wallet)
         .thenCombine(readFunds(wallet), AccountService::requireErasable)
-        .thenCompose(
-            reference ->
-                ledger.callShard(
-                    RegisterWallet.getDirectoryShard(wallet), new EraseRegistration(reference)))
+        .thenCompose(reference -> eraseRegistration(wallet, reference))
         .thenCompose(done -> eraseRows(wallet, 0, attribution))
         .thenCompose(done -> readSettings(wallet));
   }
@@ -210,6 +208,29 @@ public record AccountService(LedgerClient ledger, Policies policies, Transaction
                   : " still holds money: repeat its closure"));
     }
     return funds.state().profile().externalReference();
+  }
+
+  private CompletableFuture<?> eraseRegistration(WalletId wallet, String reference) {
+    int directoryShard = RegisterWallet.getDirectoryShard(wallet);
+    if (!reference.equals(WalletProfile.formatErasedReference(wallet))) {
+      return ledger.callShard(directoryShard, new EraseRegistration(wallet, reference));
+    }
+    // A restore can keep the erasure of the profile, and lose that on another shard.
+    return directoryShard == wallet.shard()
+        ? completedFuture(new Done())
+        : searchAndEraseRegistration(wallet, "");
+  }
+
+  private CompletableFuture<Done> searchAndEraseRegistration(
+      WalletId wallet, String fromReference) {
+    return ledger
+        .callShard(
+            RegisterWallet.getDirectoryShard(wallet), new EraseRegistration(wallet, fromReference))
+        .thenCompose(
+            result ->
+                result.nextReference() == null
+                    ? completedFuture(new Done())
+                    : searchAndEraseRegistration(wallet, result.nextReference()));
   }
 
   private CompletableFuture<Done> eraseRows(

@@ -153,7 +153,7 @@ public final class Policies {
         stored.version(), stored.value().toPolicy(), stored.value().currencyConfirmed());
   }
 
-  public CompletableFuture<VersionedPolicy> updatePolicy(VersionedPolicy requested) {
+  public CompletableFuture<VersionedPolicy> updatePolicy(VersionedPolicy requested, String actor) {
     return document
         .refresh()
         .thenCompose(
@@ -161,12 +161,12 @@ public final class Policies {
                 // The second condition covers the repetition of an update that was stored.
                 current.version() == 0 || requested.version() == 0
                     ? new FirstPolicyGuard(bank.ledger(), document)
-                        .runUpdate(() -> applyUpdate(current, requested))
-                    : applyUpdate(current, requested));
+                        .runUpdate(() -> applyUpdate(current, requested, actor))
+                    : applyUpdate(current, requested, actor));
   }
 
   private CompletableFuture<VersionedPolicy> applyUpdate(
-      Versioned<StoredPolicy> stored, VersionedPolicy requested) {
+      Versioned<StoredPolicy> stored, VersionedPolicy requested, String actor) {
     byte[] requestDigest = Sha256.computeDigest(ApiJson.write(requested));
     return skipLostVersions(stored, requested)
         .thenCompose(
@@ -174,7 +174,8 @@ public final class Policies {
                 storePolicy(
                     current,
                     resolveOptionalFields(current.value().toPolicy(), requested),
-                    requestDigest));
+                    requestDigest,
+                    actor));
   }
 
   /**
@@ -227,13 +228,18 @@ public final class Policies {
   }
 
   private CompletableFuture<VersionedPolicy> storePolicy(
-      Versioned<StoredPolicy> current, VersionedPolicy update, byte[] requestDigest) {
+      Versioned<StoredPolicy> current, VersionedPolicy update, byte[] requestDigest, String actor) {
     VersionedPolicy updated = selectAnswer(current, update);
     boolean isRepeated = current.value().findLostVersionsFrom(update.version()) != null;
     PutDocument put =
         createPut(
             isRepeated ? current.version() : update.version(), current.value().applyUpdate(update));
     return checkUpdate(current, put.expectedVersion(), update.policy(), isRepeated)
+        .thenCompose(
+            checked ->
+                new ThresholdApprovals(bank.ledger())
+                    .requireApproval(
+                        current.version(), current.value().toPolicy(), update.policy(), actor))
         .handle(
             (unused, error) ->
                 error == null

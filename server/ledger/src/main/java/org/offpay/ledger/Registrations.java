@@ -344,14 +344,24 @@ final class Registrations {
     putMark(Table.NO_EARLY_WRITES, wallet);
   }
 
-  private Done eraseRegistration(EraseRegistration command) {
-    byte[] key = Table.REGISTRATION.createKey(command.externalReference());
-    Registration registration = Rows.read(rows, key, Registration.class);
-    if (registration != null) {
-      rows.put(createErasedKey(command.externalReference()), Cbor.encode(registration.wallet()));
-      rows.delete(key);
+  private EraseRegistration.Result eraseRegistration(EraseRegistration command) {
+    List<RowQueue.Item> items =
+        Rows.list(
+            rows,
+            Table.REGISTRATION.createKey(command.fromReference()),
+            Table.REGISTRATION.createEndKey(),
+            Erasures.MAX_STEP_SIZE,
+            RowQueue.Item::new);
+    String reference = null;
+    for (RowQueue.Item item : items) {
+      reference = new String(item.key(), 1, item.key().length - 1, StandardCharsets.UTF_8);
+      if (Cbor.decode(item.value(), Registration.class).wallet().equals(command.wallet())) {
+        rows.put(createErasedKey(reference), Cbor.encode(command.wallet()));
+        rows.delete(item.key());
+        return new EraseRegistration.Result(null);
+      }
     }
-    return new Done();
+    return new EraseRegistration.Result(items.size() == Erasures.MAX_STEP_SIZE ? reference : null);
   }
 
   private @Nullable WalletId findWallet(String reference) {

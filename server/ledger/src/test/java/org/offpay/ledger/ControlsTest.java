@@ -1,6 +1,7 @@
 package org.offpay.ledger;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.offpay.ledger.api.ShardControls.UNLIMITED;
 
@@ -226,7 +227,7 @@ class ControlsTest {
     shard.assertRefused(new EraseWallet(wallet, 0), RefusalCode.POLICY_VIOLATION);
     shard.call(new Withdraw(wallet, Erasures.MAX_STEP_SIZE + 5, "sweep"));
 
-    shard.call(new EraseRegistration("secret-reference"));
+    shard.call(new EraseRegistration(wallet, "secret-reference"));
     for (long index = 0; index != EraseWallet.COMPLETE; ) {
       index = shard.call(new EraseWallet(wallet, index));
     }
@@ -252,6 +253,23 @@ class ControlsTest {
         new AmendWallet(wallet, new Amendment("late", "secret name", null, null, false, 0)),
         RefusalCode.REFERENCE_CONFLICT);
     assertThat(shard.call(new ReadWalletSettings(wallet)).retainsErasedEvents()).isTrue();
+  }
+
+  @Test
+  void eraseRegistration_unknownReferenceBeyondOneStep_erasesOnlyThatWallet() {
+    for (int index = 0; index < Erasures.MAX_STEP_SIZE + 5; index++) {
+      shard.call(new RegisterWallet("\u00e4-" + index, 0, "", null));
+    }
+    RegisterWallet erased = new RegisterWallet("\u00f6", 0, "", null);
+    WalletId wallet = shard.call(erased).wallet();
+
+    String next = shard.call(new EraseRegistration(wallet, "")).nextReference();
+    assertThat(shard.call(erased).repeated()).isTrue();
+    assertThat(shard.call(new EraseRegistration(wallet, requireNonNull(next))).nextReference())
+        .isNull();
+
+    shard.assertRefused(erased, RefusalCode.REFERENCE_CONFLICT);
+    assertThat(shard.call(new RegisterWallet(next, 0, "", null)).repeated()).isTrue();
   }
 
   private void setControls(long threshold, long maxDeposit, ShardControls.Profile... profiles) {

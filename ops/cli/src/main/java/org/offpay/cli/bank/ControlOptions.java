@@ -21,7 +21,7 @@ final class ControlOptions {
       names = "--approval-threshold",
       paramLabel = "AMOUNT",
       description =
-          "A larger deposit, withdrawal, transfer or chargeback needs a second person, or none.")
+          "A larger deposit, withdrawal, transfer or chargeback needs a second person, or none. Two operators must request a rise.")
   private @Nullable String approvalThreshold;
 
   @Option(

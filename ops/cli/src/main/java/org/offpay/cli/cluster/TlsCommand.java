@@ -80,15 +80,22 @@ public final class TlsCommand {
       @Parameters(
               paramLabel = "NAME|SERIAL",
               description = "All certificates of a holder, or one serial number.")
-          String selector)
+          String selector,
+      @Option(
+              names = "--unlisted",
+              description = "Without offline/, accept a name that client-names.txt lacks.")
+          boolean acceptsUnlistedName)
       throws IOException {
     if (!Files.isDirectory(cluster.getDirectory().getOfflineDirectory())) {
-      Revocation unlisted = CertificateOperations.revokeUnlisted(cluster.getDirectory(), selector);
+      Revocation revocation =
+          CertificateOperations.revokeWithoutAuthority(
+              cluster.getDirectory(), selector, acceptsUnlistedName);
       printLine(
           "Servers refuse every certificate with the %s %s."
-              .formatted(unlisted.coversHolder() ? "name" : "serial number", selector));
-      printLine(
-          "Check that spelling, including its letter case: only offline/ lists what was issued.");
+              .formatted(revocation.coversHolder() ? "name" : "serial number", selector));
+      if (acceptsUnlistedName || !revocation.coversHolder()) {
+        printLine("Check that spelling: only offline/ lists all that was issued.");
+      }
       return;
     }
     Revocation revocation = openOperations(cluster).revokeCertificates(selector);

@@ -63,7 +63,9 @@ final class BankRoutes {
                 ? CompletableFuture.completedFuture(bank.policies().getCachedVersion())
                 : bank.policies().readPolicyForUpdate());
     routes.addRoute(
-        BankEndpoints.UPDATE_POLICY, request -> bank.policies().updatePolicy(request.parseBody()));
+        BankEndpoints.UPDATE_POLICY,
+        request ->
+            bank.policies().updatePolicy(request.parseBody(), request.getAttribution().actor()));
     routes.addRoute(
         BankEndpoints.LIST_FRAUD_PROOFS,
         request ->

@@ -1,12 +1,15 @@
 package org.offpay.systemtests.banking;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -16,8 +19,15 @@ import org.offpay.api.policy.Guarantee;
 import org.offpay.api.wallet.AllowanceRequest;
 import org.offpay.client.BankCalls;
 import org.offpay.cluster.tls.Role;
+import org.offpay.ledger.api.command.AmendWallet;
+import org.offpay.ledger.api.command.Amendment;
+import org.offpay.ledger.api.command.CreateWallet;
+import org.offpay.ledger.api.command.EraseWallet;
+import org.offpay.ledger.api.command.RegisterWallet;
+import org.offpay.ledgerclient.LedgerClient;
 import org.offpay.localcluster.sample.SamplePayer;
 import org.offpay.localcluster.sample.SampleWallet;
+import org.offpay.protocol.WalletId;
 import org.offpay.systemtests.support.CommandResult;
 
 /** A second person, limits, and the life of an account, through the command line. */
@@ -151,6 +161,54 @@ class BankControlsTest {
         .contains("already applied");
     assertThat(failOffpay("bank register", wallet.name())).contains("erased");
     runOffpay("audit --full");
+  }
+
+  @Test
+  void policy_higherThreshold_needsTheSameRequestFromAnotherOperator() throws IOException {
+    cluster.test.createClientDirectory("alan", Role.OPERATOR, directory);
+    runOffpay("bank policy --approval-threshold 4000");
+
+    for (String threshold : List.of("none", "4000.01", "5000", "5000")) {
+      assertThat(failOffpay("bank policy --approval-threshold", threshold))
+          .contains("approval_required");
+    }
+    assertThat(setThresholdAsSecondPerson("none").requireFailure()).contains("other than alan");
+    runOffpay("bank policy --max-escrow 8000");
+    assertThat(failOffpay("bank policy --approval-threshold none")).contains("approval_required");
+    assertThat(readApprovalThreshold()).isEqualTo(4_000_00);
+
+    setThresholdAsSecondPerson("none").requireSuccess();
+    assertThat(readApprovalThreshold()).isNull();
+  }
+
+  @Test
+  void erase_restoreKeptOnlyTheStepOnTheHomeShard_erasesTheRegistration() throws IOException {
+    LedgerClient ledger = cluster.test.getCluster().getAdmin().getLedger();
+    RegisterWallet registration = new RegisterWallet("moved-customer", 1, "", null);
+    WalletId wallet = ledger.callShard(0, registration).join().wallet();
+    ledger.callHomeShard(wallet, new CreateWallet(wallet, registration)).join();
+    Amendment closure = new Amendment("closure", null, null, null, true, 0);
+    ledger.callHomeShard(wallet, new AmendWallet(wallet, closure)).join();
+    ledger.callHomeShard(wallet, new EraseWallet(wallet, 0)).join();
+    assertThat(ledger.callShard(0, registration).join().repeated()).isTrue();
+
+    runOffpay("bank erase", wallet);
+
+    assertThatThrownBy(() -> ledger.callShard(0, registration).join())
+        .hasMessageContaining("belongs to an erased wallet");
+  }
+
+  private CommandResult setThresholdAsSecondPerson(String threshold) {
+    return CommandResult.runInProcess(
+        "bank", "policy", "--cluster=" + directory, "--approval-threshold=" + threshold);
+  }
+
+  private static @Nullable Long readApprovalThreshold() throws IOException {
+    return cluster
+        .callBank(BankCalls.getPolicy())
+        .policy()
+        .getEffectiveControls()
+        .approvalThreshold();
   }
 
   private CommandResult runAsSecondPerson(String... arguments) {

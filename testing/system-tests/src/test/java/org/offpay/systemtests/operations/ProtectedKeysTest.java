@@ -103,6 +103,15 @@ class ProtectedKeysTest {
     runInProcess("bank", "policy", "--cluster=" + home).requireSuccess();
 
     assertThat(runAdmin("tls", "revoke", "operator").requireFailure()).contains("offpay itself");
+    for (String misspeltName : List.of("Ada", "node-77")) {
+      assertThat(runAdmin("tls", "revoke", misspeltName).requireFailure())
+          .contains("nothing was revoked");
+      assertThat(test.getCluster().getAdmin().fetchTopology().isHolderRevoked(misspeltName))
+          .isFalse();
+    }
+    runAdmin("tls", "revoke", "issued-elsewhere", "--unlisted").requireSuccess();
+    assertThat(test.getCluster().getAdmin().fetchTopology().isHolderRevoked("issued-elsewhere"))
+        .isTrue();
     runAdmin("tls", "revoke", "ada").requireSuccess();
     TestCluster.waitUntilAsserted(
         () ->
