@@ -39,6 +39,8 @@ export class Refusal extends Error {
 }
 
 export class FakeLedger {
+  /** What a daily limit leaves for the next load. */
+  maxLoad = Infinity;
   /** @type {Map<string, Account>} */
   accounts = new Map();
   /** @type {Map<string, Decision>} by payment id */
@@ -95,6 +97,7 @@ export class FakeLedger {
   issueAllowance(walletId, payerKey, ceiling) {
     const account = this.getAccount(walletId);
     if (account.isFrozen) throw new Refusal(403, "wallet_frozen");
+    if (ceiling > this.maxLoad) throw new Refusal(422, "policy_violation");
     if (ceiling > account.balance) throw new Refusal(422, "insufficient_funds");
     const terms = {
       walletId,

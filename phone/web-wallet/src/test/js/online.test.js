@@ -154,6 +154,14 @@ for (const constraint of ["balance", "escrowCap"]) {
   });
 }
 
+test("queueLoad_dailyLimitRefusesTheMerge_loadsOnlyTheAddedAmount", async () => {
+  const { simulation, payer } = await startMarket();
+  (await simulation.getBankAccount(payer)).balance = 300;
+  simulation.gateway.ledger.maxLoad = 300;
+  await loadMoney(payer, 300);
+  assert.equal(await getSpendableAmount(payer), 1300);
+});
+
 test("queueLoad_refused_keepsTheLoadedMoney", async () => {
   const { simulation, payer } = await startMarket();
   (await simulation.getBankAccount(payer)).balance = 299;

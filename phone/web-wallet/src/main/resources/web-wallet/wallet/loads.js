@@ -113,9 +113,11 @@ async function sendLoad(store, session) {
   } catch (error) {
     if (!(error instanceof GatewayError && error.isDefinite)) throw error;
     const { code = "" } = error.problem;
-    if (load.mergedIds.length > 0 && FUNDING_ERROR_CODES.includes(code)) {
+    // A daily limit counts the remainders until they are unloaded, so the amount alone may fit.
+    const isPlain = code === "policy_violation" && amount > 0;
+    if (load.mergedIds.length > 0 && (isPlain || FUNDING_ERROR_CODES.includes(code))) {
       await session.exchangeMessages();
-      await prepareLoad(store, session, "sent");
+      await prepareLoad(store, session, "sent", isPlain);
       return sendLoad(store, session);
     }
     const unloadText = load.hasUnloaded ? " The money on this phone is back in your balance." : "";
@@ -137,8 +139,9 @@ async function sendLoad(store, session) {
  * @param {Store} store
  * @param {SyncSession} session
  * @param {"queued" | "sent"} expectedState
+ * @param {boolean} isPlain whether to absorb no remainder
  */
-async function prepareLoad(store, session, expectedState) {
+async function prepareLoad(store, session, expectedState, isPlain = false) {
   const funds = session.requireFunds();
   await store.runExclusive(async () => {
     const context = await store.readContext();
@@ -160,6 +163,7 @@ async function prepareLoad(store, session, expectedState) {
     const total = amount + sumUnspentAmounts(candidates);
     // If the funds cover the total, a refusal had a cause that unloading would not remove.
     const canMerge =
+      !isPlain &&
       !account.automaticLoad?.isPlain &&
       !(await session.mayLackPayments()) &&
       amount <= Math.max(0, availableAmount) &&

@@ -366,7 +366,15 @@ record WriteSender(
       return sendStored(write, write.operation());
     } catch (ApiException e) {
       if (write.operation() instanceof BankWrite.IssueAllowance load && needsUnloading(load, e)) {
-        return sendWrite(replanLoad(write, load.request()));
+        Balance funds = fundsReader.readFunds();
+        return sendWrite(
+            replanLoad(
+                write, funds, unloader -> unloader.planLoadAfterUnloading(load.request(), funds)));
+      }
+      if (write.operation() instanceof BankWrite.IssueAllowance load
+          && mayFitWithoutMerge(load, e)) {
+        return sendWrite(
+            replanLoad(write, fundsReader.readFunds(), unloader -> omitRemainders(load)));
       }
       if (isDefiniteRefusal(write.operation(), e)) {
         finishWrite(write, rows -> storeRefusal(rows, write, e));
@@ -382,8 +390,29 @@ record WriteSender(
             || refusal.hasCode(ErrorCode.LIMIT_EXCEEDED));
   }
 
-  private BankWrite replanLoad(BankWrite refused, LoadRequest request) throws IOException {
-    Balance funds = fundsReader.readFunds();
+  /** A daily limit counts a merge's remainders until they are unloaded. */
+  private static boolean mayFitWithoutMerge(BankWrite.IssueAllowance load, ApiException refusal) {
+    return refusal.hasCode(ErrorCode.POLICY_VIOLATION)
+        && load.replacedAmount() > 0
+        && load.replacedAmount() < load.terms().ceiling();
+  }
+
+  private static BankWrite.IssueAllowance omitRemainders(BankWrite.IssueAllowance merge) {
+    AllowanceRequest terms = merge.terms();
+    return new BankWrite.IssueAllowance(
+        merge.request(),
+        new AllowanceRequest(
+            terms.ceiling() - merge.replacedAmount(),
+            terms.serialCount(),
+            terms.lifetimeMillis(),
+            terms.graceMillis(),
+            terms.payerKey()),
+        List.of(),
+        0);
+  }
+
+  private BankWrite replanLoad(
+      BankWrite refused, Balance funds, Function<Unloader, BankWrite.IssueAllowance> planner) {
     return new RestoreGuard(device)
         .runSigningTransaction(
             rows -> {
@@ -393,9 +422,7 @@ record WriteSender(
               }
               Schema.UNANSWERED_WRITE.delete(rows);
               return storeWrite(
-                  rows,
-                  new Unloader(device, rows).planLoadAfterUnloading(request, funds),
-                  funds.requestSequence());
+                  rows, planner.apply(new Unloader(device, rows)), funds.requestSequence());
             });
   }
 

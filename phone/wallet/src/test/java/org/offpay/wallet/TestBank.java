@@ -432,7 +432,13 @@ final class TestBank implements AutoCloseable {
     return latestWrites.getOrDefault(wallet, new LatestWrite(0, new byte[0], ""));
   }
 
+  /** What a daily limit leaves for the next load. */
+  volatile long maxLoad = Long.MAX_VALUE;
+
   private IssuedAllowance issueAllowance(WalletAuthorization caller, AllowanceRequest request) {
+    if (request.ceiling() > maxLoad) {
+      throw new ApiException(ErrorCode.POLICY_VIOLATION, "the ceiling exceeds max_daily_load");
+    }
     if (frozenWallets.contains(caller.wallet())) {
       throw new ApiException(ErrorCode.WALLET_FROZEN, caller.wallet().toString());
     }

@@ -319,6 +319,21 @@ class UnloadingTest {
   }
 
   @Test
+  void loadAllowance_dailyLimitRefusesTheMerge_loadsOnlyTheAddedAmount() throws IOException {
+    payer.loadAmount(400);
+    bank.maxLoad = 100;
+
+    assertThatThrownBy(() -> payer.loadAmount(101)).hasMessageContaining("max_daily_load");
+    payer.loadAmount(100);
+    assertThat(payer.wallet.getSummary().computeSpendableAmount()).isEqualTo(500);
+
+    payer.wallet.setKeptAmount(600);
+    payer.online.synchronize();
+    assertThat(payer.wallet.getSummary().computeSpendableAmount()).isEqualTo(600);
+    assertThat(bank.getBalanceChange(payer.wallet.getId())).isEqualTo(-600);
+  }
+
+  @Test
   void loadAllowance_mergeGetsNoAnswer_leavesTheOldAllowanceSpendable() throws IOException {
     payer.loadAmount(200);
     bank.setDropsAnswers(true);

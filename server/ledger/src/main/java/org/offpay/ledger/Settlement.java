@@ -9,7 +9,7 @@ import org.offpay.ledger.api.feed.FeedCodec;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.WalletId;
 
-/** Decides payments. A new payment on a live allowance touches only memory. */
+/** Decides payments. A new payment to another wallet on a live allowance touches only memory. */
 final class Settlement {
 
   private final ShardFormat format;
@@ -21,6 +21,7 @@ final class Settlement {
   private final Feed feed;
   private final FraudEvidence evidence;
   private final PaymentCounts counts;
+  private final WalletLimits limits;
   private final byte[] decodedBytes = new byte[PREFETCH_COUNT * Decision.PAYMENT_LENGTH];
   private final PaymentView decoded = new PaymentView(decodedBytes);
   private final boolean[] omitsAllowance = new boolean[PREFETCH_COUNT];
@@ -36,6 +37,7 @@ final class Settlement {
       Feed feed,
       FraudEvidence evidence,
       PaymentCounts counts,
+      WalletLimits limits,
       long paymentCount) {
     this.format = format;
     this.clock = clock;
@@ -46,6 +48,7 @@ final class Settlement {
     this.feed = feed;
     this.evidence = evidence;
     this.counts = counts;
+    this.limits = limits;
     this.paymentCount = paymentCount;
   }
 
@@ -175,6 +178,7 @@ final class Settlement {
       // An unload is not money from another wallet, although it arrives as such.
       transfers.countTransfer(new WalletId(payment.getPayer()), -payment.getAmount());
       counts.countUnload();
+      limits.recordUnload(new WalletId(payment.getPayer()), payment.getAmount());
     }
     paymentCount++;
     return recordDecision(payment, allowance, Outcome.SETTLED);

@@ -151,6 +151,7 @@ final class Shard {
             feed,
             evidence,
             counts,
+            limits,
             stored.paymentCount());
     handlers.add(ReadPaymentCounts.class, query -> counts.readCounts(settlement.getPaymentCount()));
     reimbursements = new Reimbursements(rows, clock, wallets, transfers, feed, openWrites);

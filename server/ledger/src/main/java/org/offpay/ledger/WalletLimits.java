@@ -142,6 +142,26 @@ final class WalletLimits {
   }
 
   /**
+   * Takes {@code amount} off the latest loads. A phone's load includes its unspent money, which it
+   * then unloads, so only the difference is new.
+   */
+  void recordUnload(WalletId wallet, long amount) {
+    byte[] key = Table.RECENT_LOADS.createKey(wallet.value());
+    byte[] stored = rows.get(key);
+    if (stored == null) {
+      return;
+    }
+    ByteBuffer next = ByteBuffer.wrap(stored.clone());
+    long remainingAmount = amount;
+    for (int offset = stored.length - Long.BYTES; offset > 0; offset -= 2 * Long.BYTES) {
+      long deduction = Math.min(remainingAmount, next.getLong(offset));
+      next.putLong(offset, next.getLong(offset) - deduction);
+      remainingAmount -= deduction;
+    }
+    rows.put(key, next.array());
+  }
+
+  /**
    * Returns the wallet's next row of loads: pairs of a time and an amount. The loads of one hour
    * are one pair with the time of the last, so a row has at most 25.
    */
@@ -164,11 +184,11 @@ final class WalletLimits {
         next.putLong(timeMillis).putLong(amount);
       }
     }
-    // A phone answers LIMIT_EXCEEDED by unloading, which would not help.
+    // A phone answers LIMIT_EXCEEDED by unloading, and could then fail to load that money again.
     requireWithin(
         earlierAmount + hourAmount,
         maxDailyLoad,
-        "the sum of the loads in 24 hours",
+        "the loads less the unloads of 24 hours",
         "max_daily_load",
         RefusalCode.POLICY_VIOLATION);
     next.putLong(nowMillis).putLong(hourAmount);

@@ -137,14 +137,38 @@ class ControlsTest {
     AllowanceTerms first = shard.issueAllowance(wallet, 50);
     assertThat(first.maxPaymentAmount()).isEqualTo(40);
     shard.assertRefused(shard.createIssue(wallet, 1), RefusalCode.LIMIT_EXCEEDED);
-    shard.settle(TestPayment.create(first, 0, wallet, 50));
+    shard.settle(TestPayment.create(first, 0, payee, 40));
+    shard.settle(TestPayment.create(first, 1, payee, 10));
     shard.restart();
     shard.advanceTo(TestShard.START_MILLIS + TimeUnit.HOURS.toMillis(24) - 1);
     shard.assertRefused(shard.createIssue(wallet, 31), RefusalCode.POLICY_VIOLATION);
-    shard.settle(TestPayment.create(shard.issueAllowance(wallet, 30), 0, wallet, 30));
+    shard.settle(TestPayment.create(shard.issueAllowance(wallet, 30), 0, payee, 30));
     shard.advanceTo(shard.timeMillis + 1);
 
     assertThat(shard.issueAllowance(wallet, 50).ceiling()).isEqualTo(50);
+  }
+
+  @Test
+  void issueAllowance_remaindersAreUnloaded_countsOnlyTheNewMoney() {
+    WalletId wallet = shard.createWallet(1_000);
+    // The first two limited loads are in different hours.
+    shard.advanceTo(TestShard.START_MILLIS + TimeUnit.HOURS.toMillis(1) - 1);
+    AllowanceTerms unlimited = shard.issueAllowance(wallet, 500);
+    setControls(
+        UNLIMITED, UNLIMITED, new ShardControls.Profile("default", UNLIMITED, UNLIMITED, 40, 100));
+    AllowanceTerms first = shard.issueAllowance(wallet, 40);
+    shard.advanceTo(shard.timeMillis + 1);
+    shard.issueAllowance(wallet, 45);
+    shard.settle(TestPayment.create(first, 0, wallet, 40));
+    shard.settle(TestPayment.create(first, 0, wallet, 40));
+    shard.restart();
+
+    shard.assertRefused(shard.createIssue(wallet, 56), RefusalCode.POLICY_VIOLATION);
+    shard.issueAllowance(wallet, 55);
+
+    shard.settle(TestPayment.create(unlimited, 0, wallet, 500));
+    shard.assertRefused(shard.createIssue(wallet, 101), RefusalCode.POLICY_VIOLATION);
+    assertThat(shard.issueAllowance(wallet, 100).ceiling()).isEqualTo(100);
   }
 
   @Test

@@ -25,6 +25,9 @@ import org.offpay.protocol.WalletId;
 final class ReferenceModel {
   static final WalletId UNKNOWN_WALLET = WalletId.of(9, 1);
 
+  /** Each wallet's loads under a daily limit, less its later unloads. */
+  final Map<WalletId, Long> limitedLoads = new HashMap<>();
+
   /** Every change of a wallet's money, with the shard whose log caused it. */
   private final List<Movement> movements = new ArrayList<>();
 
@@ -173,6 +176,9 @@ final class ReferenceModel {
                     && shardsWithUnloading.contains(payer.shard())));
     if (fits) {
       allowance.spent += amount;
+      if (payment.getField(PaymentLayout.PAYEE_OFFSET) == payer.value()) {
+        limitedLoads.computeIfPresent(payer, (wallet, sum) -> Math.max(0, sum - amount));
+      }
       movements.add(new Movement(payer.shard(), payer, 0, -amount));
       movements.add(
           new Movement(

@@ -55,7 +55,6 @@ final class SimulatedControls {
   private final Set<Key> rejected = new HashSet<>();
   private final Set<Key> applied = new HashSet<>();
   private final Map<WalletId, String> profiles = new HashMap<>();
-  private final Map<WalletId, Long> limitedLoads = new HashMap<>();
   private final Set<WalletId> closed = new HashSet<>();
   private final Set<ByteBuffer> allowanceIds = new HashSet<>();
 
@@ -210,7 +209,7 @@ final class SimulatedControls {
       assertThat(terms.maxPaymentAmount()).isEqualTo(MAX_PAYMENT);
       assertThat(cluster.model.getMoney(terms.wallet()).escrow() + terms.ceiling())
           .isLessThanOrEqualTo(MAX_ESCROW);
-      assertThat(limitedLoads.merge(terms.wallet(), terms.ceiling(), Long::sum))
+      assertThat(cluster.model.limitedLoads.merge(terms.wallet(), terms.ceiling(), Long::sum))
           .isLessThanOrEqualTo(MAX_DAILY_LOAD);
       seenCases.add("limited load");
     }
