@@ -11,6 +11,10 @@
 A wallet's profile, sales block and closure are one row. A resident account caches them as a code in six spare bits of its status byte, and a shard without
 such rows skips even that. Only a limit on daily loads costs a top-up a row. It covers any 24 hours, which needs no time zone: replicas on different JDKs could disagree about one.
 
+The daily limit first counted whole ceilings. But a phone merges its unspent money into each load, so 40 and then 5 counted as 85, and a kept amount used up the limit in two top-ups.
+Now an unload is taken off the latest loads, and a phone whose merge is refused asks for the added amount alone. Deducting the escrow in advance would have needed no change of phones,
+but one that never unloads could then exceed the limit.
+
 No limit is checked when a payment settles. The limit on one payment is written into the allowance, which is what a seller checks.
 
 ## The second person
@@ -18,6 +22,8 @@ No limit is checked when a payment settles. The limit on one payment is written 
 The first design counted the same request from another name as its approval, which would have suited imports. But two instances of a core system that fail over
 would approve each other. So an approval is its own request. The shard holds the transaction inside `applyOnce`, so a repetition, a rejection and an approval are ordered by one log.
 The approval is stored before the transaction is sent again: if the gateway then crashes, any repetition applies it.
+
+The threshold itself is different: two operators' equal requests raise it, because no core system repeats a policy update under another name. The first is a cluster document.
 
 ## Closing
 
@@ -32,6 +38,7 @@ may come later. And a closure that is applied in that period refuses no credit u
 
 Deleting the registration would let a repeated import register the customer again and credit her opening balance twice, and would answer a repeated deposit with `not_found`.
 So the row stays under a digest of the reference. The archive is immutable, which is why a name is in no event.
+A restore can keep an erasure and lose its step on the registration's shard. The repetition no longer knows the reference, so it scans that shard's registrations, 512 to an entry.
 
 ## The block on sales
 
@@ -66,4 +73,5 @@ account would remove that, but would widen every account of every bank by 16 byt
 
 ## Not done
 
-Nothing forces RocksDB or the log to drop an erased row's old versions. A restore can keep an erasure but lose its first step, if the registration is on another shard; that row then keeps the reference.
+Nothing forces RocksDB or the log to drop an erased row's old versions. A deadline would need four changes: a full compaction that survives a restart, the release of older audit snapshots, which pin
+those versions, log segments that end by age and are not reused, and the same for archive segments. Its cost in a storm is unmeasured.
