@@ -5,7 +5,7 @@ import { test } from "node:test";
 import { setKeptAmount } from "#web-wallet/wallet/kept-amount.js";
 import { queueLoad } from "#web-wallet/wallet/loads.js";
 import { synchronizeWallet, unloadAllowances } from "#web-wallet/wallet/online.js";
-import { HOUR_MILLIS } from "./fake-ledger.js";
+import { HOUR_MILLIS, Refusal } from "./fake-ledger.js";
 import {
   getSpendableAmount,
   LOST_WRITE_ANSWERS,
@@ -39,15 +39,26 @@ test("synchronizeWallet_aTenthIsSpent_restoresTheAmountWithoutANotice", async ()
   assert.equal((await payer.requireSetting("account")).load, undefined);
 });
 
-for (const balance of [0, 5000]) {
+for (const { balance, loadCount } of [
+  { balance: 0, loadCount: 2 },
+  { balance: 499, loadCount: 2 },
+  { balance: 500, loadCount: 1 },
+  { balance: 5000, loadCount: 1 },
+]) {
   test(`synchronizeWallet_balanceOf${balance}_renewsAtHalfTheLifetimeOnly`, async () => {
     const { simulation, payer, account, readFunds } = await startKeeping(balance);
+    let minSpendableAmount = Infinity;
+    simulation.network = async (_target, _options, forward) => {
+      minSpendableAmount = Math.min(minSpendableAmount, await getSpendableAmount(payer));
+      return forward();
+    };
     for (let step = 1; step <= 8; step++) {
       simulation.ledger.advanceTime(7 * HOUR_MILLIS);
       await synchronizeWallet(payer);
       assert.deepEqual(await readFunds(), [1000, balance]);
-      assert.equal(account.escrows.length, 1 + Math.floor(step / 2));
+      assert.equal(account.escrows.length, 1 + loadCount * Math.floor(step / 2));
     }
+    assert.ok(minSpendableAmount >= 500, `minSpendableAmount is ${minSpendableAmount}`);
   });
 }
 
@@ -99,6 +110,50 @@ test("synchronizeWallet_loadIsRefused_triesAgainAfter15Minutes", async () => {
   simulation.ledger.advanceTime(HOUR_MILLIS / 4 + 60_000);
   await synchronizeWallet(payer);
   assert.deepEqual(await readFunds(), [1000, 4700]);
+});
+
+test("synchronizeWallet_limitRefusesARenewal_unloadsNothing", async () => {
+  const { simulation, payer, readFunds } = await startKeeping(0);
+  simulation.ledger.advanceTime(14 * HOUR_MILLIS);
+  simulation.ledger.issueAllowance = () => {
+    throw new Refusal(422, "limit_exceeded");
+  };
+
+  await synchronizeWallet(payer);
+
+  assert.deepEqual(await readFunds(), [1000, 0]);
+});
+
+for (const code of ["limit_exceeded", "policy_violation"]) {
+  test(`synchronizeWallet_mergeGets_${code}_loadsWhatIsMissing`, async () => {
+    const { simulation, payer, payee, readFunds } = await startKeeping();
+    await runSale(payer, payee, 300);
+    const issueAllowance = simulation.ledger.issueAllowance.bind(simulation.ledger);
+    simulation.ledger.issueAllowance = (walletId, payerKey, ceiling) => {
+      if (ceiling > 500) throw new Refusal(422, code);
+      return issueAllowance(walletId, payerKey, ceiling);
+    };
+
+    await synchronizeWallet(payer);
+
+    assert.deepEqual(await readFunds(), [1000, 4700]);
+  });
+}
+
+test("synchronizeWallet_signalEndsAfterTheUnload_leavesHalfAndLaterRenewsAll", async () => {
+  const { simulation, payer, payee, account, readFunds } = await startKeeping(0);
+  simulation.ledger.advanceTime(14 * HOUR_MILLIS);
+  simulation.network = (...call) =>
+    (account.balance > 0 ? LOST_WRITE_ANSWERS : RELIABLE_NETWORK)(...call);
+  await assert.rejects(synchronizeWallet(payer));
+  assert.equal(await getSpendableAmount(payer), 500);
+  await runSale(payer, payee, 100);
+  simulation.network = RELIABLE_NETWORK;
+
+  await synchronizeWallet(payer);
+
+  simulation.ledger.advanceTime(20 * HOUR_MILLIS);
+  assert.deepEqual(await readFunds(), [900, 0]);
 });
 
 test("unloadAllowances_keptAmount_endsIt", async () => {

@@ -1,7 +1,8 @@
 /** Keeps a chosen amount loaded. The rules are in docs/phones/wallet-rules.md. */
 
-import { countFreeSerials, isUsable, sumUnspentAmounts } from "./allowances.js";
+import { isUsable, sumUnspentAmounts } from "./allowances.js";
 import { finishLoad, isLoadUnfinished } from "./loads.js";
+import { isEnding, MAX_ALLOWANCE_COUNT } from "./renewal.js";
 import { commitSpendings } from "./spending.js";
 import { canUnload, signUnloads } from "./unloading.js";
 
@@ -11,9 +12,6 @@ import { canUnload, signUnloads } from "./unloading.js";
 
 /** Each load costs the bank an allowance, so a smaller shortfall than a tenth waits. */
 const TOLERANCE_DIVISOR = 10;
-const SERIAL_RESERVE_DIVISOR = 10;
-/** A payment comes from one allowance, so more than these are merged. */
-const MAX_ALLOWANCE_COUNT = 4;
 const RETRY_DELAY_MILLIS = 15 * 60_000;
 
 /**
@@ -61,9 +59,26 @@ export async function restoreKeptAmount(store, session) {
     await session.uploadNewPackets();
     await session.exchangeMessages();
   }
+  if (!(await runAutomaticLoad(store, session))) return;
+  // A renewal that the balance cannot fund takes two loads.
+  const records = listUsable(context, await store.database.getAll("allowances"));
+  if (records.some((record) => isEnding(context, record) && canUnload(context, record))) {
+    await session.exchangeMessages();
+    await runAutomaticLoad(store, session);
+  }
+}
+
+/**
+ * Returns whether the bank has issued an allowance.
+ * @param {Store} store
+ * @param {SyncSession} session
+ */
+async function runAutomaticLoad(store, session) {
   await queueAutomaticLoad(store, session.requireFunds());
   await finishLoad(store, session);
+  const { automaticLoad, load } = await store.requireSetting("account");
   await endAutomaticLoad(store);
+  return automaticLoad !== undefined && load?.state === "loaded";
 }
 
 /**
@@ -136,19 +151,6 @@ function endAutomaticLoad(store) {
       },
     });
   });
-}
-
-/**
- * Renewing at half the lifetime leaves the other half for an outage.
- * @param {Context} context
- * @param {AllowanceRecord} record
- */
-function isEnding({ nowMillis }, record) {
-  const { expiresAtMillis, serialCount } = record.allowance;
-  return (
-    nowMillis > ((record.loadedAtMillis ?? 0) + expiresAtMillis) / 2 ||
-    countFreeSerials(record) < Math.max(1, Math.floor(serialCount / SERIAL_RESERVE_DIVISOR))
-  );
 }
 
 /**

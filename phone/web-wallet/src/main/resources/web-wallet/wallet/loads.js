@@ -5,6 +5,7 @@ import { countFreeSerials, isUsable, sumUnspentAmounts } from "./allowances.js";
 import { decodeFromBank } from "./bank.js";
 import { callWallet, GatewayError } from "./gateway.js";
 import { formatAmount, sumAmounts } from "./money.js";
+import { signRenewalUnloads } from "./renewal.js";
 import {
   hasSentLoad,
   isBehindCounter,
@@ -117,7 +118,10 @@ async function sendLoad(store, session) {
     const isPlain = code === "policy_violation" && amount > 0;
     if (load.mergedIds.length > 0 && (isPlain || FUNDING_ERROR_CODES.includes(code))) {
       await session.exchangeMessages();
-      await prepareLoad(store, session, "sent", isPlain);
+      const { automaticLoad } = await store.requireSetting("account");
+      await (automaticLoad && !isPlain
+        ? replanAutomaticLoad(store, session, error)
+        : prepareLoad(store, session, "sent", isPlain));
       return sendLoad(store, session);
     }
     const unloadText = load.hasUnloaded ? " The money on this phone is back in your balance." : "";
@@ -185,6 +189,56 @@ async function prepareLoad(store, session, expectedState, isPlain = false) {
     const settings = { account: { ...account, requestSequence, load } };
     recordSentLoad(account.walletId, requestSequence);
     return commitSpendings(store, await signUnloads(context, unloaded), settings);
+  });
+}
+
+/**
+ * Replaces the kept amount's refused merge by a load that the funds and some unloads cover.
+ * @param {Store} store
+ * @param {SyncSession} session
+ * @param {GatewayError} refusal
+ */
+async function replanAutomaticLoad(store, session, refusal) {
+  const funds = session.requireFunds();
+  await store.runExclusive(async () => {
+    const context = await store.readContext();
+    const { account, bank, nowMillis } = context;
+    if (account.load?.state !== "sent") return;
+    const candidates = (await store.database.getAll("allowances")).filter(
+      (record) => isUsable(record, bank, nowMillis) && canUnload(context, record),
+    );
+    const total = account.load.amount + sumUnspentAmounts(candidates);
+    const escrowHeadroom = (bank.maxEscrow ?? Infinity) - funds.escrow;
+    const availableAmount = Math.max(0, Math.min(funds.amount, escrowHeadroom));
+    // Unloading would not lift another limit, such as the count of live allowances.
+    const lacksFunds = refusal.problem.code === "insufficient_funds" || total > escrowHeadroom;
+    const unloads =
+      lacksFunds && !(await session.mayLackPayments())
+        ? await signRenewalUnloads(context, candidates, total, availableAmount)
+        : [];
+    const unloadedAmount = sumAmounts(unloads, ({ facts }) => facts.payment.amount);
+    const amount = Math.min(account.load.amount, availableAmount) + unloadedAmount;
+    if (amount === 0) {
+      return store.commitChanges({
+        account: { ...account, load: { state: "refused", amount, reason: refusal.message } },
+      });
+    }
+    const merged =
+      unloadedAmount > 0 && total <= availableAmount + unloadedAmount ? candidates : [];
+    const mergedAmount = merged.length > 0 ? sumUnspentAmounts(merged) - unloadedAmount : 0;
+    const requestSequence = Math.max(funds.requestSequence, account.requestSequence) + 1;
+    /** @type {Load} */
+    const load = {
+      state: "sent",
+      amount,
+      ceiling: amount + mergedAmount,
+      requestSequence,
+      mergedIds: merged.map((record) => record.allowance.allowanceId),
+      mergedAmount,
+      hasUnloaded: unloadedAmount > 0,
+    };
+    recordSentLoad(account.walletId, requestSequence);
+    return commitSpendings(store, unloads, { account: { ...account, requestSequence, load } });
   });
 }
 

@@ -2,6 +2,8 @@ package org.offpay.wallet;
 
 import static java.util.stream.Collectors.toList;
 
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -71,15 +73,7 @@ record KeptAmount(Device device, StoreTransaction rows) {
     long replacedAmount = sumAmounts(replaced);
     long spendableAmount =
         sumAmounts(filterRecords(replaced, record -> record.isUsableAt(nowMillis)));
-    long fixedAmount =
-        sumAmounts(
-            filterRecords(
-                listUsable(), record -> !record.canUnloadAt(nowMillis) && !isEnding(record)));
-    // What the user has loaded beyond the kept amount is renewed with it.
-    long totalAmount =
-        Math.min(
-            Math.max(getAmount() - fixedAmount, spendableAmount),
-            Math.min(replacedAmount + availableAmount, getLimits().maxCeiling()));
+    long totalAmount = computeTotalAmount(spendableAmount, replacedAmount + availableAmount);
     boolean mustReplace =
         replacedAmount > 0
             && (replacedAmount > spendableAmount
@@ -92,23 +86,99 @@ record KeptAmount(Device device, StoreTransaction rows) {
       // A merge would have to unload first, and the signal may end before the load.
       long missingAmount =
           Math.min(
-              getAmount() - fixedAmount - spendableAmount,
+              getAmount() - sumFixedAmounts() - spendableAmount,
               Math.min(availableAmount, getLimits().maxCeiling()));
-      return missingAmount <= 0
-          ? Optional.empty()
-          : Optional.of(
-              unloader.planPlainLoad(LoadRequest.ofTopUp(AllowanceRequest.of(missingAmount))));
+      return planSeparateLoad(missingAmount);
     }
-    if (totalAmount <= 0) {
-      return Optional.empty();
+    return totalAmount <= 0 ? Optional.empty() : Optional.of(planMerge(totalAmount));
+  }
+
+  /**
+   * Returns the load that follows a refused merge, and signs the unloads that fund it. The signal
+   * may end before its answer, so they leave half of the total spendable.
+   *
+   * @param lacksBalance whether the refusal was for the balance, and so for none of the limits
+   */
+  Optional<BankWrite.IssueAllowance> replanRefusedMerge(Balance funds, boolean lacksBalance) {
+    long nowMillis = estimateTimeMillis();
+    Unloader unloader = new Unloader(device, rows);
+    List<AllowanceRecord> held = unloader.listUnloadable();
+    List<AllowanceRecord> usable = filterRecords(held, record -> record.isUsableAt(nowMillis));
+    List<AllowanceRecord> unusable = filterRecords(held, record -> !record.isUsableAt(nowMillis));
+    long availableAmount = Math.max(0, unloader.computeAvailableAmount(funds));
+    long spendableAmount = sumAmounts(usable);
+    long totalAmount = computeTotalAmount(spendableAmount, sumAmounts(held) + availableAmount);
+    if (Boolean.TRUE.equals(funds.mayUnload())) {
+      availableAmount += unloadAmount(unusable, sumAmounts(unusable));
+      Long maxEscrow = getLimits().maxEscrow();
+      // Unloading would not lift another limit, such as the count of live allowances.
+      if (lacksBalance || (maxEscrow != null && totalAmount > maxEscrow - funds.escrow())) {
+        long unloadedAmount = fundRenewal(usable, totalAmount, availableAmount);
+        availableAmount += unloadedAmount;
+        spendableAmount -= unloadedAmount;
+      }
     }
+    boolean hasUnloaded = sumAmounts(unloader.listUnloadable()) < sumAmounts(held);
+    return hasUnloaded && totalAmount > 0 && totalAmount <= availableAmount
+        ? Optional.of(planMerge(totalAmount))
+        : planSeparateLoad(Math.min(totalAmount - spendableAmount, availableAmount));
+  }
+
+  /** Unloads what a merge lacks, or else one step of a renewal in two. Returns that amount. */
+  private long fundRenewal(List<AllowanceRecord> usable, long totalAmount, long availableAmount) {
+    List<AllowanceRecord> due =
+        usable.size() > MAX_ALLOWANCE_COUNT ? usable : filterRecords(usable, this::isEnding);
+    long maxAmount = sumAmounts(usable) - totalAmount / 2;
+    return unloadAmount(due, Math.min(totalAmount - availableAmount, maxAmount));
+  }
+
+  /** Unloads up to {@code maxAmount}, the smallest remainders first. Returns the amount. */
+  private long unloadAmount(List<AllowanceRecord> records, long maxAmount) {
+    List<AllowanceRecord> sorted = new ArrayList<>(records);
+    sorted.sort(Comparator.comparingLong(AllowanceRecord::getRemainingAmount));
+    long unloadedAmount = 0;
+    for (AllowanceRecord record : sorted) {
+      long amount = Math.min(record.getRemainingAmount(), maxAmount - unloadedAmount);
+      // A partial unload takes a serial, and must leave one for a sale.
+      if (amount == record.getRemainingAmount()
+          || (amount > 0 && record.getRemainingPaymentCount() > 1)) {
+        new Payer(device, rows).payOwnAddress(record, amount);
+        unloadedAmount += amount;
+      }
+    }
+    return unloadedAmount;
+  }
+
+  private BankWrite.IssueAllowance planMerge(long totalAmount) {
+    List<AllowanceRecord> replaced = new Unloader(device, rows).listUnloadable();
     AllowanceRequest terms = AllowanceRequest.of(totalAmount);
-    return Optional.of(
-        new BankWrite.IssueAllowance(
-            LoadRequest.ofRenewal(terms),
-            terms,
-            replaced.stream().map(record -> record.getTerms().id()).collect(toList()),
-            Math.min(replacedAmount, totalAmount)));
+    return new BankWrite.IssueAllowance(
+        LoadRequest.ofRenewal(terms),
+        terms,
+        replaced.stream().map(record -> record.getTerms().id()).collect(toList()),
+        Math.min(sumAmounts(replaced), totalAmount));
+  }
+
+  private Optional<BankWrite.IssueAllowance> planSeparateLoad(long amount) {
+    return amount <= 0
+        ? Optional.empty()
+        : Optional.of(
+            new Unloader(device, rows)
+                .planPlainLoad(LoadRequest.ofTopUp(AllowanceRequest.of(amount))));
+  }
+
+  /** What the user has loaded beyond the kept amount is renewed with it. */
+  private long computeTotalAmount(long spendableAmount, long fundedAmount) {
+    return Math.min(
+        Math.max(getAmount() - sumFixedAmounts(), spendableAmount),
+        Math.min(fundedAmount, getLimits().maxCeiling()));
+  }
+
+  /** Returns the money that no load can replace, and that is not ending. */
+  private long sumFixedAmounts() {
+    long nowMillis = estimateTimeMillis();
+    return sumAmounts(
+        filterRecords(listUsable(), record -> !record.canUnloadAt(nowMillis) && !isEnding(record)));
   }
 
   /** An ending allowance that cannot be unloaded matters only until other money replaces it. */

@@ -331,10 +331,19 @@ public final class OnlineWallet {
       exchangeEverything(carrier, null, changed).last().requireAnswer();
     }
     if (hasKeptLoad) {
-      boolean isRefused = resumedWrite == SyncResult.ResumedWrite.REFUSED;
-      device.updateStore(rows -> new KeptAmount(device, rows).recordAttempt(isRefused));
+      recordKeptLoad(resumedWrite);
     }
-    Balance balance = exchange.first().findBalance();
+    // A renewal that the balance cannot fund takes two loads.
+    boolean hasSecondLoad =
+        (issued != null || resumedWrite == SyncResult.ResumedWrite.COMPLETED) && tryStoreKeptLoad();
+    if (hasSecondLoad) {
+      if (writes.hasUnansweredMerge()) {
+        readForgottenPayments();
+      }
+      recordKeptLoad(writes.resumeAllWrites(unavailable));
+      exchangeEverything(carrier, null, changed).last().requireAnswer();
+    }
+    Balance balance = hasSecondLoad ? null : exchange.first().findBalance();
     if (balance != null) {
       writes.raiseSequence(balance.requestSequence());
     }
@@ -418,6 +427,11 @@ public final class OnlineWallet {
       // The packets may still get through, and the next synchronization loads.
       return false;
     }
+  }
+
+  private void recordKeptLoad(SyncResult.ResumedWrite outcome) {
+    boolean isRefused = outcome == SyncResult.ResumedWrite.REFUSED;
+    device.updateStore(rows -> new KeptAmount(device, rows).recordAttempt(isRefused));
   }
 
   private void uploadUnloads() {

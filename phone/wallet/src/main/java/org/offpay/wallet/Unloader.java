@@ -56,17 +56,6 @@ record Unloader(Device device, StoreTransaction rows) {
 
   /** Returns the load that replaces a merge which the bank has refused to fund. */
   BankWrite.IssueAllowance planLoadAfterUnloading(LoadRequest load, Balance funds) {
-    if (load.isRenewal()) {
-      long missingAmount = load.terms().ceiling() - computeAvailableAmount(funds);
-      long unloadableAmount =
-          listUnloadable().stream().mapToLong(AllowanceRecord::getRemainingAmount).sum();
-      if (Boolean.TRUE.equals(funds.mayUnload())
-          && missingAmount > 0
-          && missingAmount <= unloadableAmount) {
-        unloadAllowances(id -> true);
-      }
-      return planPlainLoad(load);
-    }
     BankWrite.IssueAllowance merge = planLoad(load, funds);
     if (merge.terms().ceiling() <= computeAvailableAmount(funds)) {
       // The refusal had another cause, which unloading would not remove.

@@ -365,16 +365,12 @@ record WriteSender(
     try {
       return sendStored(write, write.operation());
     } catch (ApiException e) {
-      if (write.operation() instanceof BankWrite.IssueAllowance load && needsUnloading(load, e)) {
-        Balance funds = fundsReader.readFunds();
-        return sendWrite(
-            replanLoad(
-                write, funds, unloader -> unloader.planLoadAfterUnloading(load.request(), funds)));
-      }
       if (write.operation() instanceof BankWrite.IssueAllowance load
-          && mayFitWithoutMerge(load, e)) {
-        return sendWrite(
-            replanLoad(write, fundsReader.readFunds(), unloader -> omitRemainders(load)));
+          && (needsUnloading(load, e) || mayFitWithoutMerge(load, e))) {
+        Optional<BankWrite> next = replanLoad(write, load, e);
+        if (next.isPresent()) {
+          return sendWrite(next.get());
+        }
       }
       if (isDefiniteRefusal(write.operation(), e)) {
         finishWrite(write, rows -> storeRefusal(rows, write, e));
@@ -411,8 +407,21 @@ record WriteSender(
         0);
   }
 
-  private BankWrite replanLoad(
-      BankWrite refused, Balance funds, Function<Unloader, BankWrite.IssueAllowance> planner) {
+  private Optional<BankWrite.IssueAllowance> planNextLoad(
+      StoreTransaction rows, BankWrite.IssueAllowance merge, ApiException refusal, Balance funds) {
+    if (mayFitWithoutMerge(merge, refusal)) {
+      return Optional.of(omitRemainders(merge));
+    }
+    return merge.request().isRenewal()
+        ? new KeptAmount(device, rows)
+            .replanRefusedMerge(funds, refusal.hasCode(ErrorCode.INSUFFICIENT_FUNDS))
+        : Optional.of(new Unloader(device, rows).planLoadAfterUnloading(merge.request(), funds));
+  }
+
+  /** The result is empty if no other load is possible. */
+  private Optional<BankWrite> replanLoad(
+      BankWrite refused, BankWrite.IssueAllowance merge, ApiException refusal) throws IOException {
+    Balance funds = fundsReader.readFunds();
     return new RestoreGuard(device)
         .runSigningTransaction(
             rows -> {
@@ -421,8 +430,8 @@ record WriteSender(
                     Code.WRITE_IN_PROGRESS, "another call has taken over this load; repeat it");
               }
               Schema.UNANSWERED_WRITE.delete(rows);
-              return storeWrite(
-                  rows, planner.apply(new Unloader(device, rows)), funds.requestSequence());
+              return planNextLoad(rows, merge, refusal, funds)
+                  .map(load -> storeWrite(rows, load, funds.requestSequence()));
             });
   }
 

@@ -6,12 +6,19 @@ import static org.offpay.wallet.TestBank.DAY_MILLIS;
 import static org.offpay.wallet.TestBank.INITIAL_BALANCE;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.offpay.api.ApiException;
+import org.offpay.api.ErrorCode;
 import org.offpay.wallet.store.MemoryWalletStore;
 
 class KeptAmountTest {
@@ -59,6 +66,95 @@ class KeptAmountTest {
           .filteredOn(record -> record.getRemainingAmount() > 0)
           .allMatch(record -> record.isUsableAt(bank.timeMillis + 3 * DAY_MILLIS));
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000000, 2", "999999, 2", "700000, 2", "600000, 1"})
+  void synchronize_balanceCannotFundARenewal_leavesHalfSpendableDuringEachLoad(
+      long amount, int expectedAllowanceCount) throws IOException {
+    keepAmount(buyer, amount);
+    List<Long> spendableAmounts = new CopyOnWriteArrayList<>();
+    bank.beforeLoad =
+        request -> spendableAmounts.add(buyer.wallet.getSummary().computeSpendableAmount());
+
+    for (int renewal = 0; renewal < 3; renewal++) {
+      bank.advanceTime(4 * DAY_MILLIS);
+      buyer.online.synchronize();
+
+      assertFunds(buyer, amount, amount);
+      assertThat(buyer.wallet.getSummary().allowances())
+          .filteredOn(record -> record.getRemainingAmount() > 0)
+          .hasSize(expectedAllowanceCount)
+          .allMatch(record -> record.isUsableAt(bank.timeMillis + 6 * DAY_MILLIS));
+    }
+    assertThat(spendableAmounts).isNotEmpty().allMatch(spendable -> spendable >= amount / 2);
+  }
+
+  @Test
+  void synchronize_signalEndsAfterTheUnload_leavesHalfAndLaterRenewsAll() throws IOException {
+    keepAmount(buyer, INITIAL_BALANCE);
+    bank.advanceTime(4 * DAY_MILLIS);
+    bank.beforeLoad =
+        request -> {
+          if (bank.getBalanceChange(buyer.wallet.getId()) > -INITIAL_BALANCE) {
+            bank.setDropsAnswers(true);
+          }
+        };
+    assertThatThrownBy(buyer.online::synchronize).isInstanceOf(IOException.class);
+    assertThat(buyer.wallet.getSummary().computeSpendableAmount()).isEqualTo(INITIAL_BALANCE / 2);
+    buyer.payAmount(seller, 100);
+    bank.beforeLoad = request -> {};
+    bank.setDropsAnswers(false);
+
+    buyer.online.synchronize();
+
+    assertFunds(buyer, INITIAL_BALANCE - 100, INITIAL_BALANCE);
+    assertThat(buyer.wallet.getSummary().allowances())
+        .filteredOn(record -> record.getRemainingAmount() > 0)
+        .allMatch(record -> record.isUsableAt(bank.timeMillis + 6 * DAY_MILLIS));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LIMIT_EXCEEDED", "POLICY_VIOLATION"})
+  void synchronize_limitRefusesARenewal_unloadsNothing(ErrorCode code) throws IOException {
+    keepAmount(buyer, INITIAL_BALANCE);
+    bank.advanceTime(4 * DAY_MILLIS);
+    refuseLoadsAbove(0, code);
+
+    assertThat(buyer.online.synchronize().resumedWrite())
+        .isEqualTo(SyncResult.ResumedWrite.REFUSED);
+
+    assertFunds(buyer, INITIAL_BALANCE, INITIAL_BALANCE);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LIMIT_EXCEEDED", "POLICY_VIOLATION"})
+  void synchronize_limitRefusesOnlyTheMerge_loadsWhatIsMissing(ErrorCode code) throws IOException {
+    keepAmount(buyer, 1_000);
+    buyer.payAmount(seller, 300);
+    refuseLoadsAbove(500, code);
+
+    buyer.online.synchronize();
+
+    assertFunds(buyer, 1_000, 1_300);
+  }
+
+  @Test
+  void synchronize_fundsArriveJustAfterTheRefusal_doesNotDoubleTheAmount() throws IOException {
+    keepAmount(buyer, 1_000);
+    bank.advanceTime(4 * DAY_MILLIS);
+    // The first attempt is in the sync message, and the second is the separate call.
+    AtomicInteger attemptCount = new AtomicInteger();
+    bank.beforeLoad =
+        request -> {
+          if (attemptCount.incrementAndGet() <= 2) {
+            throw new ApiException(ErrorCode.INSUFFICIENT_FUNDS, "ceiling " + request.ceiling());
+          }
+        };
+
+    buyer.online.synchronize();
+
+    assertFunds(buyer, 1_000, 1_000);
   }
 
   @Test
@@ -187,6 +283,15 @@ class KeptAmountTest {
     buyer.online.synchronize();
 
     assertFunds(buyer, 0, 0);
+  }
+
+  private void refuseLoadsAbove(long maxCeiling, ErrorCode code) {
+    bank.beforeLoad =
+        request -> {
+          if (request.ceiling() > maxCeiling) {
+            throw new ApiException(code, "ceiling " + request.ceiling());
+          }
+        };
   }
 
   private static void keepAmount(TestPhone phone, long amount) throws IOException {

@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import okhttp3.HttpUrl;
 import org.jspecify.annotations.Nullable;
@@ -107,6 +108,7 @@ final class TestBank implements AutoCloseable {
   volatile boolean failsUploads;
   volatile List<Decline> declines = List.of();
   volatile String droppedPathSuffix = "";
+  volatile Consumer<AllowanceRequest> beforeLoad = request -> {};
   final Set<WalletId> frozenWallets = ConcurrentHashMap.newKeySet();
 
   private final List<String> httpCalls = new ArrayList<>();
@@ -442,6 +444,7 @@ final class TestBank implements AutoCloseable {
     if (frozenWallets.contains(caller.wallet())) {
       throw new ApiException(ErrorCode.WALLET_FROZEN, caller.wallet().toString());
     }
+    beforeLoad.accept(request);
     long expiresAtMillis =
         timeMillis + Objects.requireNonNullElse(request.lifetimeMillis(), defaultLifetimeMillis);
     Allowance allowance =
