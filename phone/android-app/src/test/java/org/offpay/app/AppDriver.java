@@ -5,7 +5,9 @@ import static org.robolectric.Shadows.shadowOf;
 
 import android.content.Intent;
 import android.graphics.Bitmap;
+import android.graphics.BitmapFactory;
 import android.graphics.Canvas;
+import android.graphics.Color;
 import android.graphics.Rect;
 import android.graphics.SurfaceTexture;
 import android.hardware.Camera;
@@ -24,6 +26,7 @@ import com.google.zxing.ReaderException;
 import com.google.zxing.common.BitMatrix;
 import com.google.zxing.common.HybridBinarizer;
 import com.google.zxing.qrcode.QRCodeReader;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -110,24 +113,32 @@ public final class AppDriver {
   }
 
   AppDriver tapImmediately(String label) {
+    return pressLabel(label, () -> {});
+  }
+
+  /** Runs {@code duringTouch} between the start of the touch and its end. */
+  AppDriver pressLabel(String label, Runnable duringTouch) {
+    // A refresh may have replaced the views since the last layout.
+    if (!findLabel(label).orElseThrow().isLaidOut()) {
+      waitUntil(
+          () -> "the layout of '" + label + "'", () -> findLabel(label).orElseThrow().isLaidOut());
+    }
     View view = findLabel(label).orElseThrow();
     view.requestRectangleOnScreen(new Rect(0, 0, view.getWidth(), view.getHeight()), true);
     int[] origin = new int[2];
     view.getLocationInWindow(origin);
-    for (int action : new int[] {MotionEvent.ACTION_DOWN, MotionEvent.ACTION_UP}) {
-      long nowMillis = SystemClock.uptimeMillis();
-      getActivity()
-          .dispatchTouchEvent(
-              MotionEvent.obtain(
-                  nowMillis,
-                  nowMillis,
-                  action,
-                  origin[0] + view.getWidth() / 2f,
-                  origin[1] + view.getHeight() / 2f,
-                  0));
-    }
+    float x = origin[0] + view.getWidth() / 2f;
+    float y = origin[1] + view.getHeight() / 2f;
+    sendTouchEvent(MotionEvent.ACTION_DOWN, x, y);
+    duringTouch.run();
+    sendTouchEvent(MotionEvent.ACTION_UP, x, y);
     advanceTime(Duration.ofMillis(20));
     return this;
+  }
+
+  private void sendTouchEvent(int action, float x, float y) {
+    long nowMillis = SystemClock.uptimeMillis();
+    getActivity().dispatchTouchEvent(MotionEvent.obtain(nowMillis, nowMillis, action, x, y, 0));
   }
 
   AppDriver typeAmount(String keys) {
@@ -141,8 +152,14 @@ public final class AppDriver {
     return this;
   }
 
-  /** Returns the QR code, read from the screen's pixels. */
-  PeerMessage readQrCode() {
+  /** Returns the visible part of the QR code, as a PNG file. */
+  byte[] captureQrCode() {
+    ByteArrayOutputStream png = new ByteArrayOutputStream();
+    drawQrCode().compress(Bitmap.CompressFormat.PNG, 100, png);
+    return png.toByteArray();
+  }
+
+  private Bitmap drawQrCode() {
     waitUntil(
         () -> "a QR code: " + readScreen(),
         () -> listViews(QrCodeView.class).anyMatch(View::isLaidOut));
@@ -150,12 +167,17 @@ public final class AppDriver {
     View view = listViews(QrCodeView.class).findFirst().orElseThrow();
     Rect bounds = new Rect();
     view.getGlobalVisibleRect(bounds);
-    int[] pixels = new int[bounds.width() * bounds.height()];
-    screen.getPixels(
-        pixels, 0, bounds.width(), bounds.left, bounds.top, bounds.width(), bounds.height());
+    return Bitmap.createBitmap(screen, bounds.left, bounds.top, bounds.width(), bounds.height());
+  }
+
+  /** Returns the QR code, read from the screen's pixels. */
+  PeerMessage readQrCode() {
+    Bitmap code = drawQrCode();
+    int[] pixels = new int[code.getWidth() * code.getHeight()];
+    code.getPixels(pixels, 0, code.getWidth(), 0, 0, code.getWidth(), code.getHeight());
     BinaryBitmap image =
         new BinaryBitmap(
-            new HybridBinarizer(new RGBLuminanceSource(bounds.width(), bounds.height(), pixels)));
+            new HybridBinarizer(new RGBLuminanceSource(code.getWidth(), code.getHeight(), pixels)));
     try {
       return PeerText.parseMessage(
           new QRCodeReader().decode(image, Map.of(DecodeHintType.PURE_BARCODE, true)).getText());
@@ -168,27 +190,67 @@ public final class AppDriver {
     return scanText(PeerText.formatMessage(message));
   }
 
-  /** Gives the camera a frame with the QR code of {@code text}. */
+  /** Shows the camera the QR code of {@code text}. */
   AppDriver scanText(String text) {
+    BitMatrix modules = QrEncoder.encodeText(text);
+    Bitmap picture =
+        Bitmap.createBitmap(
+            3 * modules.getWidth(), 3 * modules.getHeight(), Bitmap.Config.ARGB_8888);
+    for (int y = 0; y < picture.getHeight(); y++) {
+      for (int x = 0; x < picture.getWidth(); x++) {
+        picture.setPixel(x, y, modules.get(x / 3, y / 3) ? Color.BLACK : Color.WHITE);
+      }
+    }
+    return scanBitmap(picture, 1);
+  }
+
+  /** Shows the camera the picture {@code png}, at the height of its frames. */
+  AppDriver scanPicture(byte[] png) {
+    Bitmap picture = BitmapFactory.decodeByteArray(png, 0, png.length);
+    int width = picture.getWidth() * CameraShadow.HEIGHT / picture.getHeight();
+    // ZXing misses about 1% of resampled codes at one angle, and a hand never holds that angle.
+    return scanBitmap(Bitmap.createScaledBitmap(picture, width, CameraShadow.HEIGHT, true), 4);
+  }
+
+  /** Gives the camera up to {@code frameCount} frames, each a quarter turn after the last. */
+  private AppDriver scanBitmap(Bitmap picture, int frameCount) {
     waitUntil(
         () -> "the camera: " + readScreen(),
         () -> listViews(ScannerView.class).findAny().isPresent());
     ScannerView scanner = listViews(ScannerView.class).findFirst().orElseThrow();
     scanner.onSurfaceTextureAvailable(
         new SurfaceTexture(0), scanner.getWidth(), scanner.getHeight());
-    waitUntil(() -> "a request for a frame", () -> CameraShadow.callback != null);
-    BitMatrix modules = QrEncoder.encodeText(text);
-    byte[] frame = new byte[CameraShadow.WIDTH * CameraShadow.HEIGHT];
-    for (int index = 0; index < frame.length; index++) {
-      int x = index % CameraShadow.WIDTH / 3;
-      int y = index / CameraShadow.WIDTH / 3;
-      boolean isDark = x < modules.getWidth() && y < modules.getHeight() && modules.get(x, y);
-      frame[index] = (byte) (isDark ? 40 : 210);
+    for (int degrees = 0; degrees < 90 * frameCount; degrees += 90) {
+      waitUntil(
+          () -> "a request for a frame",
+          () -> CameraShadow.callback != null || !scanner.isAttachedToWindow());
+      if (!scanner.isAttachedToWindow()) {
+        break;
+      }
+      Camera.PreviewCallback callback = CameraShadow.callback;
+      CameraShadow.callback = null;
+      callback.onPreviewFrame(createFrame(picture, degrees), null);
     }
-    Camera.PreviewCallback callback = CameraShadow.callback;
-    CameraShadow.callback = null;
-    callback.onPreviewFrame(frame, null);
     return this;
+  }
+
+  private static byte[] createFrame(Bitmap picture, int degrees) {
+    Bitmap image =
+        Bitmap.createBitmap(CameraShadow.WIDTH, CameraShadow.HEIGHT, Bitmap.Config.ARGB_8888);
+    Canvas canvas = new Canvas(image);
+    canvas.drawColor(Color.WHITE);
+    canvas.rotate(degrees, image.getWidth() / 2f, image.getHeight() / 2f);
+    canvas.translate(
+        (image.getWidth() - picture.getWidth()) >> 1,
+        (image.getHeight() - picture.getHeight()) >> 1);
+    canvas.drawBitmap(picture, 0, 0, null);
+    int[] pixels = new int[image.getWidth() * image.getHeight()];
+    image.getPixels(pixels, 0, image.getWidth(), 0, 0, image.getWidth(), image.getHeight());
+    byte[] frame = new byte[pixels.length];
+    for (int index = 0; index < frame.length; index++) {
+      frame[index] = (byte) (40 + Color.green(pixels[index]) * 2 / 3);
+    }
+    return frame;
   }
 
   /** Saves the screen, and checks that no text is cut, and that every button fits a finger. */

@@ -6,6 +6,7 @@ import static org.robolectric.Shadows.shadowOf;
 import android.app.job.JobInfo;
 import android.app.job.JobScheduler;
 import java.io.IOException;
+import java.time.Duration;
 import org.junit.Test;
 import org.robolectric.Robolectric;
 
@@ -39,6 +40,21 @@ public class MoneyTest extends AppTest {
         .tapLabel("Unload all")
         .expectTexts("Unloaded €25.00");
     assertThat(readBalance(getSession().phone)).isEqualTo(40_00);
+  }
+
+  @Test
+  public void tap_synchronizationEndsDuringTheTouch_opensThePage() throws IOException {
+    startApp("Maya", 40_00);
+    AppDriver.advanceTime(Duration.ofSeconds(1));
+
+    app.pressLabel(
+        "Load money",
+        () -> {
+          app.getActivity().onStateChanged();
+          AppDriver.advanceTime(Duration.ofMillis(80));
+        });
+
+    assertThat(app.readScreen()).contains("Usable until");
   }
 
   @Test

@@ -39,6 +39,10 @@ public final class MainActivity extends Activity implements AppSession.Observer 
   /** A tap this soon after a page has appeared was aimed at the previous one. */
   static final long TAP_SHIELD_MILLIS = 400;
 
+  /** A refresh waits this long after a touch has begun, or until just after its click. */
+  private static final long MAX_TOUCH_MILLIS = 1_000;
+
+  private static final long CLICK_DELAY_MILLIS = 100;
   private static final int UNLOCK_REQUEST_CODE = 1;
 
   final Wording wording = new Wording(this);
@@ -53,6 +57,7 @@ public final class MainActivity extends Activity implements AppSession.Observer 
   private final Handler handler = new Handler(Looper.getMainLooper());
   private @Nullable Page page;
   private long shownAtMillis;
+  private long touchEndMillis;
   private boolean isRefreshing;
   private int runningTaskCount;
   private @Nullable Runnable unlockContinuation;
@@ -109,9 +114,15 @@ public final class MainActivity extends Activity implements AppSession.Observer 
 
   @Override
   public boolean dispatchTouchEvent(MotionEvent event) {
+    int action = event.getActionMasked();
+    if (action == MotionEvent.ACTION_DOWN) {
+      touchEndMillis = SystemClock.uptimeMillis() + MAX_TOUCH_MILLIS;
+    } else if (action == MotionEvent.ACTION_UP || action == MotionEvent.ACTION_CANCEL) {
+      touchEndMillis = SystemClock.uptimeMillis() + CLICK_DELAY_MILLIS;
+    }
     boolean isShielded =
         runningTaskCount > 0 || SystemClock.uptimeMillis() < shownAtMillis + TAP_SHIELD_MILLIS;
-    return (isShielded && event.getActionMasked() == MotionEvent.ACTION_DOWN)
+    return (isShielded && action == MotionEvent.ACTION_DOWN)
         ? false
         : super.dispatchTouchEvent(event);
   }
@@ -137,7 +148,15 @@ public final class MainActivity extends Activity implements AppSession.Observer 
 
   @Override
   public void onStateChanged() {
-    mainExecutor.execute(this::refreshPage);
+    mainExecutor.execute(
+        () -> {
+          // A refresh replaces the views, which would cancel the tap on one of them.
+          if (SystemClock.uptimeMillis() < touchEndMillis) {
+            refreshPageAfter(CLICK_DELAY_MILLIS);
+          } else {
+            refreshPage();
+          }
+        });
   }
 
   @Override
