@@ -291,6 +291,10 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
         && arrivedBytes <= MAX_SMALL_BODY_BYTES
         && admissionRetryCount >= MAX_ADMISSION_RETRIES
         && isInputOpen()) {
+      // Its client may have lost the network, and then never sees the refusal.
+      buffer.appendChunk(prefix);
+      buffer.appendChunk(chunk);
+      requireNonNull(request).getRoute().handler().keepRefusedUpload(buffer.getBytes());
       throw createOverloadError();
     }
     // A copy, because a short chunk can be a slice of a large buffer.

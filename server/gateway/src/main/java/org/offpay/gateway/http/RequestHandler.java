@@ -26,6 +26,9 @@ public interface RequestHandler {
   /** Runs once the body is complete, and must lead to one response. */
   void handleRequest(ServerRequest request);
 
+  /** Takes a complete upload for which the byte budget has no room, before its refusal. */
+  default void keepRefusedUpload(byte[] body) {}
+
   /**
    * Runs when a stopping listener has no room for an upload. From then on, the handler should
    * release the memory of its requests as soon as it can.

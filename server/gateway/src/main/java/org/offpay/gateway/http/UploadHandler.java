@@ -75,19 +75,18 @@ public final class UploadHandler implements RequestHandler {
   @Override
   public void handleRequest(ServerRequest request) {
     long startNanos = System.nanoTime();
-    List<byte[]> packets;
-    try {
-      packets = UploadCodec.decodeRequest(request.takeBody());
-    } catch (MalformedMessageException e) {
-      throw new ApiException(ErrorCode.INVALID_REQUEST, String.valueOf(e.getMessage()));
-    }
     intake.submitUpload(
-        packets,
+        decodePackets(request.takeBody()),
         Intake.DEFAULT_TIMEOUT_MILLIS,
         answer -> {
           latency.recordUpload(startNanos, answer.results());
           request.sendResponse(createResponse(answer));
         });
+  }
+
+  @Override
+  public void keepRefusedUpload(byte[] body) {
+    intake.keepRefusedPackets(decodePackets(body));
   }
 
   @Override
@@ -104,6 +103,14 @@ public final class UploadHandler implements RequestHandler {
             intake.scheduleRetry(UploadCodec.MAX_PACKET_COUNT),
             RefusalScope.GATEWAY)
         : ServerResponse.ofProblem(problem);
+  }
+
+  private static List<byte[]> decodePackets(byte[] body) {
+    try {
+      return UploadCodec.decodeRequest(body);
+    } catch (MalformedMessageException e) {
+      throw new ApiException(ErrorCode.INVALID_REQUEST, String.valueOf(e.getMessage()));
+    }
   }
 
   private ServerResponse createResponse(UploadAnswer answer) {

@@ -146,8 +146,17 @@ public final class Intake implements AutoCloseable {
     queueUpload(new Upload(submission, false, nowNanos + timeoutNanos, checkNanos));
   }
 
-  /** Answers an upload that got no lease, and passes its packets to the overflow log. */
+  /** Answers an upload that got no lease, and keeps its packets. */
   public UploadAnswer refuseUpload(List<byte[]> packets) {
+    keepRefusedPackets(packets);
+    return new UploadAnswer(
+        Collections.nCopies(packets.size(), Undecided.RETRY),
+        scheduleRetry(packets.size()),
+        RefusalScope.GATEWAY);
+  }
+
+  /** Passes packets that got no lease to the overflow log, or counts them as discarded. */
+  public void keepRefusedPackets(List<byte[]> packets) {
     if (inboxPacketCount.get() >= MAX_INBOX_PACKETS) {
       metrics.countDiscarded(packets.size());
     } else if (!packets.isEmpty()) {
@@ -156,10 +165,6 @@ public final class Intake implements AutoCloseable {
           new Submission(KeyedPacket.computeKeys(packets), null, nowNanos, unused -> {});
       queueUpload(new Upload(submission, true, nowNanos, nowNanos));
     }
-    return new UploadAnswer(
-        Collections.nCopies(packets.size(), Undecided.RETRY),
-        scheduleRetry(packets.size()),
-        RefusalScope.GATEWAY);
   }
 
   /** Returns the {@code Retry-After}, in seconds, of packets that this gateway refuses. */

@@ -52,16 +52,16 @@ final class SyncRequestHandler implements RequestHandler {
   /** From here on the packets are delivered, whatever happens to the connection. */
   @Override
   public void handleRequest(ServerRequest http) {
-    SyncRequest request;
-    try {
-      request = SyncRequest.decode(http.takeBody());
-    } catch (MalformedMessageException e) {
-      throw new ApiException(ErrorCode.INVALID_REQUEST, String.valueOf(e.getMessage()));
-    }
+    SyncRequest request = decodeRequest(http.takeBody());
     service
         .answerRequest(request, null, http, http.getEventLoop())
         .thenAcceptAsync(
             answer -> http.sendResponse(createResponse(request, answer)), http.getEventLoop());
+  }
+
+  @Override
+  public void keepRefusedUpload(byte[] body) {
+    service.keepRefusedPackets(decodeRequest(body).packets());
   }
 
   @Override
@@ -75,6 +75,14 @@ final class SyncRequestHandler implements RequestHandler {
         ? createError(
             problem, service.scheduleRetry(UploadCodec.MAX_PACKET_COUNT), RefusalScope.GATEWAY)
         : ServerResponse.ofProblem(problem);
+  }
+
+  private static SyncRequest decodeRequest(byte[] body) {
+    try {
+      return SyncRequest.decode(body);
+    } catch (MalformedMessageException e) {
+      throw new ApiException(ErrorCode.INVALID_REQUEST, String.valueOf(e.getMessage()));
+    }
   }
 
   /** A request that achieved nothing gets an error status, on which every client backs off. */

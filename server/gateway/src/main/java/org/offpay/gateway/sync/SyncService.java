@@ -95,6 +95,11 @@ public final class SyncService {
     intake.prepareStop();
   }
 
+  /** See {@link Intake#keepRefusedPackets}. */
+  void keepRefusedPackets(List<byte[]> packets) {
+    intake.keepRefusedPackets(packets);
+  }
+
   /** See {@link Intake#getBatchDelayNanos}. */
   long getBatchDelayNanos(long leadNanos) {
     return intake.getBatchDelayNanos(leadNanos);

@@ -206,11 +206,13 @@ class UploadHandlerTest {
     sendAndHangUp(cluster.createPackets(0, count));
     byte[] laterBody = UploadCodec.encodeRequest(cluster.createPackets(0, 1));
     assertThat(postChunked(laterBody).statusCode()).isEqualTo(429);
-    assertThat(cluster.decisions).isEmpty();
+    // Only the refused packet is in the overflow log, and it settles without a repetition.
+    waitUntil(() -> !cluster.decisions.isEmpty() && gateway.spool.isEmpty());
+    assertThat(cluster.decisions).hasSize(1);
 
     wholeShare.release();
 
-    waitUntil(() -> cluster.decisions.size() == count);
+    waitUntil(() -> cluster.decisions.size() == count + 1);
   }
 
   @Test
