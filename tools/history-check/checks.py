@@ -70,13 +70,14 @@ def check_settlement_time(model: LedgerModel) -> Iterator[str]:
 
 
 def list_hangups(model: LedgerModel, payment_id: str) -> list[Delivery]:
-    """Omits those that arrived while their gateway was refusing packets."""
+    """Omits those that arrived while their gateway was refusing packets of the payer's shard."""
     is_exempted = Exemption.UNSEEN_REFUSAL in model.conditions.exemptions
+    payer = model.history.payments_by_id[payment_id].payer
     return [
         Delivery(copy.gateway, copy.end_us)
         for copy in model.history.intact_copies[payment_id]
         if copy.outcome is None
-        and not (is_exempted and model.history.was_refusing(copy.gateway, copy.end_us))
+        and not (is_exempted and model.history.was_refusing(copy.gateway, payer, copy.end_us))
     ]
 
 

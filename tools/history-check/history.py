@@ -122,11 +122,15 @@ class Datagram(NamedTuple):
 
 
 class Refusal(NamedTuple):
-    """A client saw gateway refuse packets, in an attempt that overlapped this interval."""
+    """A client saw gateway refuse packets, in an attempt that overlapped this interval.
+
+    shard is None if the gateway refused them for itself.
+    """
 
     gateway: int
     start_us: int
     end_us: int
+    shard: int | None = None
 
 
 RECORD_TYPES: dict[str, Any] = {
@@ -197,10 +201,12 @@ class History:
             refusals[refusal.gateway].append(refusal)
         return dict(refusals)
 
-    def was_refusing(self, gateway: int, sent_us: int) -> bool:
-        """Whether gateway refused packets from 1 s before sent_us until 2 s after it."""
+    def was_refusing(self, gateway: int, payer: str, sent_us: int) -> bool:
+        """Whether gateway refused payer's shard from 1 s before sent_us until 2 s after it."""
         return any(
-            refusal.start_us <= sent_us + 2 * SECOND_US and refusal.end_us > sent_us - SECOND_US
+            refusal.start_us <= sent_us + 2 * SECOND_US
+            and refusal.end_us > sent_us - SECOND_US
+            and (refusal.shard is None or refusal.shard == int(payer[:4], 16))
             for refusal in self.refusals_by_gateway.get(gateway, [])
         )
 

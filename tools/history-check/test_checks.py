@@ -292,7 +292,13 @@ class ChecksTest(unittest.TestCase):
         refusal = {"type": "refusal", "gateway": 0, "start_us": sent_us, "end_us": sent_us + 1}
         self.records.append(refusal)
         self.assert_exempted(Exemption.UNSEEN_REFUSAL)
-        refusal["gateway"] = 1
+        for record in self.records:
+            record.update({name: "0002" for name, value in record.items() if value == "payer"})
+        refusal["shard"] = 2
+        self.assert_exempted(Exemption.UNSEEN_REFUSAL)
+        refusal["shard"] = 1
+        self.assert_violations("P2 hang-ups")
+        refusal.update(gateway=1, shard=None)
         self.assert_violations("P2 hang-ups")
         for offset_us in -1_000_001, 2_000_001:
             refusal.update(gateway=0, start_us=sent_us + offset_us, end_us=sent_us + offset_us + 1)

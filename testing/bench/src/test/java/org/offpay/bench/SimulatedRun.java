@@ -217,7 +217,7 @@ public class SimulatedRun {
     }
   }
 
-  private void serveRequest(UploadLog log, int request, long micros) {
+  protected void serveRequest(UploadLog log, int request, long micros) {
     UploadSchedule schedule = log.getSchedule();
     log.recordStart(request, micros);
     log.recordDelivery(request, micros);

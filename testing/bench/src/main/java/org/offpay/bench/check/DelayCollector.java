@@ -17,6 +17,8 @@ final class DelayCollector {
   private record Finding(
       Check check, int payment, String defect, long lastDeliveryMicros, long endMicros) {}
 
+  private record Attempts(List<Acceptance> acceptances, List<Acceptance> unseenRefusals) {}
+
   private final LedgerModel model;
   private final Queue<Finding> findings = new ConcurrentLinkedQueue<>();
 
@@ -36,26 +38,28 @@ final class DelayCollector {
   }
 
   List<Delay> listDelays() {
-    Int2ObjectMap<List<Acceptance>> acceptancesByPayment = new Int2ObjectOpenHashMap<>();
-    findings.forEach(finding -> acceptancesByPayment.put(finding.payment, new ArrayList<>()));
+    Int2ObjectMap<Attempts> attemptsByPayment = new Int2ObjectOpenHashMap<>();
+    for (Finding finding : findings) {
+      attemptsByPayment.put(finding.payment, new Attempts(new ArrayList<>(), new ArrayList<>()));
+    }
     if (!findings.isEmpty()) {
       for (UploadLog log : model.history.uploadLogs()) {
         log.forEachUpload(
             (request, upload) -> {
-              List<Acceptance> acceptances =
-                  acceptancesByPayment.get(log.getSchedule().getPayment(upload));
-              if (acceptances != null) {
-                acceptances.addAll(log.listAcceptances(request, upload));
+              Attempts attempts = attemptsByPayment.get(log.getSchedule().getPayment(upload));
+              if (attempts != null) {
+                attempts.acceptances.addAll(log.listAcceptances(request, upload));
+                attempts.unseenRefusals.addAll(log.listUnseenRefusals(request, upload));
               }
             });
       }
     }
     return findings.stream()
-        .map(finding -> createDelay(finding, acceptancesByPayment.get(finding.payment)))
+        .map(finding -> createDelay(finding, attemptsByPayment.get(finding.payment)))
         .toList();
   }
 
-  private Delay createDelay(Finding finding, List<Acceptance> acceptances) {
+  private Delay createDelay(Finding finding, Attempts attempts) {
     History history = model.history;
     int payment = finding.payment;
     return new Delay(
@@ -67,9 +71,17 @@ final class DelayCollector {
             ? List.of(
                 new Acceptance(
                     Delay.ANY_GATEWAY, model.results.getFirstAwaitedDeliveryMicros(payment)))
-            : acceptances.stream()
-                .filter(acceptance -> acceptance.micros() < finding.lastDeliveryMicros)
-                .toList(),
+            : selectEarlier(attempts.acceptances, finding),
+        // A refused packet has no deadline and may expire, but it must not be missing.
+        finding.check == Check.FINAL_LEDGER && !history.plan().isExpiringPayment(payment)
+            ? selectEarlier(attempts.unseenRefusals, finding)
+            : List.of(),
         finding.endMicros);
+  }
+
+  private static List<Acceptance> selectEarlier(List<Acceptance> attempts, Finding finding) {
+    return attempts.stream()
+        .filter(attempt -> attempt.micros() < finding.lastDeliveryMicros)
+        .toList();
   }
 }

@@ -7,9 +7,10 @@ package org.offpay.bench.check;
 public enum Exemption {
   /** No gateway had accepted it yet. No order of work settles a load above the capacity in time. */
   REFUSAL,
-  /** An attempt got no response, while its gateway was refusing other packets. */
+  /** An attempt got no response, while its gateway was refusing other packets of its shard. */
   UNSEEN_REFUSAL,
-
+  /** It was missing after such an attempt, and the gateways had counted it as discarded. */
+  DISCARD,
   /** One of its shards had no majority, or no gateway ran. */
   OUTAGE,
   /** The gateway that had accepted it was down or cut off. */

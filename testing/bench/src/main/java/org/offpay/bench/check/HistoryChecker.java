@@ -78,9 +78,12 @@ public final class HistoryChecker {
                     payment,
                     "was not in the ledger before it was uploaded again",
                     readMicros));
-    delays.listDelays().stream()
-        .filter(delay -> delay.findExemption(model.conditions).isEmpty())
-        .forEach(violations::addDelay);
+    for (Delay delay : delays.listDelays()) {
+      if (delay.findExemption(model.conditions).isEmpty()
+          && !(delay.isExcusableByDiscard(model.conditions) && violations.tryCountDiscard())) {
+        violations.addDelay(delay);
+      }
+    }
   }
 
   private void checkReads(

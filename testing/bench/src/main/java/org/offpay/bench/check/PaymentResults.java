@@ -124,7 +124,7 @@ public final class PaymentResults {
     return awaitedPayments.get(payment) ? firstVerdictMicros[payment] : decisionMicros;
   }
 
-  /** Returns whether a gateway has kept the payment even if it has refused it. */
+  /** Returns whether a gateway must keep the payment, or count it, even if it has refused it. */
   boolean isKeptIfRefused(int payment) {
     return overflowedPayments.get(payment);
   }
@@ -146,18 +146,17 @@ public final class PaymentResults {
     for (UploadLog.Acceptance acceptance : log.listAcceptances(request, upload)) {
       addAcceptance(payment, acceptance.gateway(), acceptance.micros());
     }
-    for (UploadLog.Acceptance attempt : log.listUnseenRefusals(request)) {
+    for (UploadLog.Acceptance attempt : log.listUnseenRefusals(request, upload)) {
       unseenRefusalMicrosByPayment.merge(payment, attempt.micros(), Math::min);
       if (log.isAnswered(upload)) {
         awaitedPayments.set(payment);
       }
-      if (!log.hasDiscards()
-          && conditions.keepsRefusedPacket(attempt.micros(), attempt.gateway())) {
+      if (conditions.keepsRefusedPacket(attempt.micros(), attempt.gateway())) {
         overflowedPayments.set(payment);
       }
     }
     if (log.isAnswered(upload)) {
-      keepMinimum(firstAwaitedDeliveryMicros, payment, log.getDeliveryMicros(request));
+      keepMinimum(firstAwaitedDeliveryMicros, payment, log.getDeliveryMicros(request, upload));
       keepMinimum(firstVerdictMicros, payment, log.getEndMicros(upload));
     }
   }

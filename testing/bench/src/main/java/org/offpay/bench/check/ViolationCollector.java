@@ -18,6 +18,25 @@ public final class ViolationCollector {
   private final List<String> messages = new ArrayList<>();
   private final Map<Check, Long> counts = new EnumMap<>(Check.class);
   private final Map<Exemption, Long> exemptionCounts = new EnumMap<>(Exemption.class);
+  private long discardedCount;
+
+  /** Lets {@code packetCount} refused packets be missing, which the gateways have counted. */
+  public synchronized void allowDiscards(long packetCount) {
+    discardedCount = packetCount;
+  }
+
+  public synchronized long getDiscardedCount() {
+    return discardedCount;
+  }
+
+  /** Counts a {@link Exemption#DISCARD}, or returns false if no counted discard is left. */
+  synchronized boolean tryCountDiscard() {
+    boolean isAllowed = exemptionCounts.getOrDefault(Exemption.DISCARD, 0L) < discardedCount;
+    if (isAllowed) {
+      countExemption(Exemption.DISCARD);
+    }
+    return isAllowed;
+  }
 
   public synchronized void countExemption(Exemption exemption) {
     exemptionCounts.merge(exemption, 1L, Long::sum);

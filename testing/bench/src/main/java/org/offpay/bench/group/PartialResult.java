@@ -45,7 +45,7 @@ public record PartialResult(
   public record Findings(
       List<String> violations, List<Delay> delays, ServerLayout layout, long loadStartMicros) {}
 
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
   private static final ObjectMapper MAPPER =
       CBORMapper.builder()
           .visibility(PropertyAccessor.GETTER, Visibility.NONE)

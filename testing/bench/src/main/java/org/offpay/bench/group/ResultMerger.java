@@ -87,6 +87,7 @@ public final class ResultMerger {
       violations.addAll(checkSharedState().listMessages());
     }
     ViolationCollector delays = checkDelays(externalFaults);
+    checkDiscards(exemptedCounts.getOrDefault("discard", 0L), delays);
     violations.addAll(delays.listMessages());
     delays
         .listExemptionCounts()
@@ -158,6 +159,18 @@ public final class ResultMerger {
       }
     }
     return violations;
+  }
+
+  /** Each generator has excused up to the whole cluster's count of discarded packets. */
+  private void checkDiscards(long missingCount, ViolationCollector violations) {
+    long discardedCount =
+        parts.stream().mapToLong(part -> part.report().getDiscardedCount()).max().orElseThrow();
+    if (missingCount > discardedCount) {
+      violations.add(
+          Check.FINAL_LEDGER,
+          "%d refused payments are missing, but the gateways counted %d discarded packets"
+              .formatted(missingCount, discardedCount));
+    }
   }
 
   /** Concatenates the generators' history files, whose times already share one origin. */

@@ -46,7 +46,7 @@ public record History(
   }
 
   public UploadLog addUploadLog(UploadSchedule schedule) {
-    UploadLog log = new UploadLog(schedule, verdicts);
+    UploadLog log = new UploadLog(schedule, verdicts, this::getPayerShard);
     uploadLogs.add(log);
     return log;
   }
@@ -57,5 +57,11 @@ public record History(
 
   public WalletId getWalletId(int wallet) {
     return new WalletId(walletIds[wallet]);
+  }
+
+  private int getPayerShard(int payment) {
+    return plan.payments().getKind(payment).isIntact()
+        ? getWalletId(plan.getPayer(payment)).shard()
+        : UploadLog.ANY_SHARD;
   }
 }

@@ -69,7 +69,7 @@ public final class HistoryWriter {
 
   record SendLine(String type, String paymentId, int gateway, long startUs) {}
 
-  record RefusalLine(String type, int gateway, long startUs, long endUs) {}
+  record RefusalLine(String type, int gateway, @Nullable Integer shard, long startUs, long endUs) {}
 
   record ReadLine(
       String type,
@@ -264,6 +264,7 @@ public final class HistoryWriter {
         new RefusalLine(
             "refusal",
             gatewayNumbers.applyAsInt(refusal.gateway()),
+            refusal.shard() == UploadLog.ANY_SHARD ? null : refusal.shard(),
             startMicros,
             startMicros + HistoryClock.MICROS_PER_SECOND));
   }

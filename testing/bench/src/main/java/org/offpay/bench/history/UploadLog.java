@@ -12,6 +12,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.offpay.bench.plan.UploadSchedule;
@@ -32,8 +33,14 @@ public final class UploadLog {
   /** An attempt that was sent whole and not refused. */
   public record Acceptance(int gateway, long micros) {}
 
-  /** A client saw {@code gateway} refuse packets, in an attempt that overlapped {@code second}. */
-  public record Refusal(int gateway, long second) {}
+  /**
+   * A client saw {@code gateway} refuse packets of {@code shard}, in an attempt that overlapped
+   * {@code second}.
+   */
+  public record Refusal(int gateway, int shard, long second) {}
+
+  /** The shard of a refusal for the whole gateway, and of a packet that is not intact. */
+  public static final int ANY_SHARD = -1;
 
   // A gateway admits or refuses a packet within 2 s of reading it.
   private static final int REFUSAL_SECONDS_BEFORE = 1;
@@ -41,6 +48,7 @@ public final class UploadLog {
 
   private final UploadSchedule schedule;
   private final VerdictStore firstVerdicts;
+  private final IntUnaryOperator shardsByPayment;
   private final long[] startMicros;
   private final long[] deliveryMicros;
   private final long[] acceptanceMicros;
@@ -55,9 +63,9 @@ public final class UploadLog {
   private final Queue<Send> sends = new ConcurrentLinkedQueue<>();
   private final Map<Integer, List<Acceptance>> unansweredAttempts = new ConcurrentHashMap<>();
   private final Set<Refusal> refusals = ConcurrentHashMap.newKeySet();
-  private volatile boolean hasDiscards;
 
-  UploadLog(UploadSchedule schedule, VerdictStore firstVerdicts) {
+  UploadLog(UploadSchedule schedule, VerdictStore firstVerdicts, IntUnaryOperator shardsByPayment) {
+    this.shardsByPayment = shardsByPayment;
     this.schedule = schedule;
     this.firstVerdicts = firstVerdicts;
     startMicros = new long[schedule.getRequestCount()];
@@ -112,7 +120,7 @@ public final class UploadLog {
 
   /**
    * Records an attempt that was sent whole and got no response. It counts as accepted and
-   * delivered, unless its gateway was refusing packets at that time.
+   * delivered, except for packets whose shard its gateway was refusing at that time.
    */
   public void recordUnansweredAttempt(int request, int gateway, long micros) {
     unansweredAttempts
@@ -120,10 +128,10 @@ public final class UploadLog {
         .add(new Acceptance(gateway, micros));
   }
 
-  /** Records that {@code gateway} refused packets between the two times. */
-  public void recordRefusal(int gateway, long sentMicros, long endMicros) {
+  /** Records that {@code gateway} refused packets of {@code shard} between the two times. */
+  public void recordRefusal(int gateway, int shard, long sentMicros, long endMicros) {
     for (long second = toSecond(sentMicros); second <= toSecond(endMicros); second++) {
-      refusals.add(new Refusal(gateway, second));
+      refusals.add(new Refusal(gateway, shard, second));
     }
   }
 
@@ -131,25 +139,21 @@ public final class UploadLog {
     return List.copyOf(refusals);
   }
 
-  /** Records that a gateway has counted refused packets as discarded. */
-  public void recordDiscards() {
-    hasDiscards = true;
+  /** Returns the shard that decides {@code upload}, or {@link #ANY_SHARD}. */
+  public int getShard(int upload) {
+    return shardsByPayment.applyAsInt(schedule.getPayment(upload));
   }
 
-  public boolean hasDiscards() {
-    return hasDiscards;
-  }
-
-  /** Returns the unanswered attempts that their gateways may have refused. */
-  public List<Acceptance> listUnseenRefusals(int request) {
+  /** Returns the unanswered attempts in which a gateway may have refused {@code upload}. */
+  public List<Acceptance> listUnseenRefusals(int request, int upload) {
     return unansweredAttempts.containsKey(request)
-        ? streamUnanswered(request).filter(this::isDuringRefusals).toList()
+        ? streamUnanswered(request).filter(attempt -> isDuringRefusals(attempt, upload)).toList()
         : List.of();
   }
 
-  private List<Acceptance> listUnseenAcceptances(int request) {
+  private List<Acceptance> listUnseenAcceptances(int request, int upload) {
     return unansweredAttempts.containsKey(request)
-        ? streamUnanswered(request).filter(attempt -> !isDuringRefusals(attempt)).toList()
+        ? streamUnanswered(request).filter(attempt -> !isDuringRefusals(attempt, upload)).toList()
         : List.of();
   }
 
@@ -157,10 +161,12 @@ public final class UploadLog {
     return unansweredAttempts.getOrDefault(request, List.of()).stream();
   }
 
-  private boolean isDuringRefusals(Acceptance attempt) {
+  private boolean isDuringRefusals(Acceptance attempt, int upload) {
     long second = toSecond(attempt.micros());
+    int shard = getShard(upload);
     for (int offset = -REFUSAL_SECONDS_BEFORE; offset <= REFUSAL_SECONDS_AFTER; offset++) {
-      if (refusals.contains(new Refusal(attempt.gateway(), second + offset))) {
+      if (refusals.contains(new Refusal(attempt.gateway(), ANY_SHARD, second + offset))
+          || refusals.contains(new Refusal(attempt.gateway(), shard, second + offset))) {
         return true;
       }
     }
@@ -208,9 +214,9 @@ public final class UploadLog {
     return startMicros[request];
   }
 
-  public long getDeliveryMicros(int request) {
+  public long getDeliveryMicros(int request, int upload) {
     long micros = deliveryMicros[request];
-    for (Acceptance attempt : listUnseenAcceptances(request)) {
+    for (Acceptance attempt : listUnseenAcceptances(request, upload)) {
       micros = Math.min(micros, attempt.micros());
     }
     return micros;
@@ -221,7 +227,7 @@ public final class UploadLog {
     List<Acceptance> acceptances =
         new ArrayList<>(laterAcceptances.getOrDefault(request, List.of()));
     acceptances.addAll(acceptancesByUpload.getOrDefault(upload, List.of()));
-    acceptances.addAll(listUnseenAcceptances(request));
+    acceptances.addAll(listUnseenAcceptances(request, upload));
     if (acceptanceMicros[request] != NEVER) {
       acceptances.add(new Acceptance(acceptingGateways[request], acceptanceMicros[request]));
     }

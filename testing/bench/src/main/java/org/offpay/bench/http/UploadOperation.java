@@ -21,6 +21,7 @@ import org.offpay.protocol.sync.DatagramToken;
 import org.offpay.protocol.sync.SyncExtensions;
 import org.offpay.protocol.sync.SyncRequest;
 import org.offpay.protocol.sync.SyncResponse;
+import org.offpay.protocol.upload.RefusalScope;
 import org.offpay.protocol.upload.UploadResult;
 
 /** One upload request. Each retry carries the packets that still have no verdict. */
@@ -134,25 +135,28 @@ public final class UploadOperation implements SyncOperation {
     Attempt.Response http = attempt.response();
     if (http == null && attempt.isSent()) {
       log.recordUnansweredAttempt(request, attempt.gateway(), attempt.sentMicros());
-    } else if ((http != null && http.status() == HttpResponseStatus.TOO_MANY_REQUESTS.code())
-        || (response != null && isRefusal(response))) {
-      recordRefusal(attempt);
+    } else if (http != null
+        && (response == null
+            ? http.status() == HttpResponseStatus.TOO_MANY_REQUESTS.code()
+            : isRefusal(response))) {
+      recordRefusal(IntUnaryOperator.identity(), results, attempt, http.scope());
     }
     return finishAttempt(attempt, !results.contains(UploadResult.Undecided.RETRY));
   }
 
   @Override
   public int handleAnswer(DatagramExchange.Answer answer, Attempt attempt) {
+    IntUnaryOperator packetIndexes = offset -> answer.packetIndexes()[offset];
+    List<UploadResult> results = answer.response().results();
     if (answer.response().retryAfterSeconds() == 0) {
       acceptedDatagrams.add(
           new AcceptedDatagram(
               Arrays.stream(answer.packetIndexes()).map(unansweredUploads::getInt).toArray(),
               new UploadLog.Acceptance(attempt.gateway(), attempt.sentMicros())));
     } else if (isRefusal(answer.response())) {
-      recordRefusal(attempt);
+      recordRefusal(packetIndexes, results, attempt, answer.response().findRefusalScope());
     }
-    return recordResults(
-        offset -> answer.packetIndexes()[offset], answer.response().results(), attempt);
+    return recordResults(packetIndexes, results, attempt);
   }
 
   @Override
@@ -179,11 +183,25 @@ public final class UploadOperation implements SyncOperation {
         && response.results().contains(UploadResult.Undecided.RETRY);
   }
 
-  private void recordRefusal(Attempt attempt) {
-    log.recordRefusal(
-        attempt.gateway(),
-        Math.min(attempt.sentMicros(), attempt.endMicros()),
-        attempt.endMicros());
+  /** A shard's refusal is recorded only for the shards of the packets that got {@code retry}. */
+  private void recordRefusal(
+      IntUnaryOperator packetIndexes,
+      List<UploadResult> results,
+      Attempt attempt,
+      @Nullable RefusalScope scope) {
+    IntStream shards =
+        scope == RefusalScope.SHARD
+            ? IntStream.range(0, results.size())
+                .filter(offset -> results.get(offset) == UploadResult.Undecided.RETRY)
+                .map(
+                    offset ->
+                        log.getShard(unansweredUploads.getInt(packetIndexes.applyAsInt(offset))))
+                .filter(shard -> shard != UploadLog.ANY_SHARD)
+                .distinct()
+            : IntStream.of(UploadLog.ANY_SHARD);
+    long sentMicros = Math.min(attempt.sentMicros(), attempt.endMicros());
+    shards.forEach(
+        shard -> log.recordRefusal(attempt.gateway(), shard, sentMicros, attempt.endMicros()));
   }
 
   /** A request is delivered by the first attempt that was sent whole and not refused. */

@@ -94,6 +94,9 @@ final class LedgerAudit {
 
   private void checkAndUpload(int[] payments) throws InterruptedException {
     OptionalLong failedReadMicros = waitForSettlement(payments);
+    long discardedCount =
+        failedReadMicros.isPresent() ? (long) fixture.getMeter().countDiscardedPackets() : 0;
+    context.violations().allowDiscards(discardedCount);
     UploadOperation.uploadOnce(fixture.getConnection().getPublicClient(), history, payments);
     failedReadMicros.ifPresent(
         micros ->

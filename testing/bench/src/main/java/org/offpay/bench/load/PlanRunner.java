@@ -79,11 +79,6 @@ public final class PlanRunner {
     long endMicros = HistoryClock.getMicros();
     ServerLayout layout = ServerLayout.of(connection.getTopology());
     load = addExternalFaults(load, layout, start);
-    if (!uploadLog.listRefusals().isEmpty() && fixture.getMeter().countDiscardedPackets() > 0) {
-      context.reportStep(
-          "A gateway has discarded refused packets, so check 7 omits refused hang-ups");
-      uploadLog.recordDiscards();
-    }
     LedgerModel model =
         new LedgerAudit(context, determineConditions(load, policy))
             .auditLedger(
@@ -96,6 +91,9 @@ public final class PlanRunner {
     details.put("steps", fixture.listSteps());
     details.put(Report.CHECK_SECONDS, HistoryClock.toSeconds(HistoryClock.getMicros() - endMicros));
     details.put(Report.EXEMPTED_COUNTS, context.violations().listExemptionCounts());
+    if (context.violations().getDiscardedCount() > 0) {
+      details.put(Report.DISCARDED_PACKETS, context.violations().getDiscardedCount());
+    }
     if (!load.faults().isEmpty()) {
       details.put("shard_replicas", layout.shardReplicas());
     }

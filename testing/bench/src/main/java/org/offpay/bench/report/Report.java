@@ -33,6 +33,9 @@ public record Report(
   /** The detail that counts, by exemption, the payments that passed only because of it. */
   public static final String EXEMPTED_COUNTS = "exempted_counts";
 
+  /** The detail with the gateways' count of discarded packets, if check 7 needed it. */
+  public static final String DISCARDED_PACKETS = "discarded_packets";
+
   /** The detail with the time from the end of the load to the end of the checks. */
   public static final String CHECK_SECONDS = "check_s";
 
@@ -165,6 +168,10 @@ public record Report(
         resources.nodeCpuSeconds() * microsPerCpuSecond,
         cryptoRooflineMicros,
         formatExemptions());
+  }
+
+  public long getDiscardedCount() {
+    return ((Number) details.getOrDefault(DISCARDED_PACKETS, 0)).longValue();
   }
 
   /** Returns the entries of {@link #EXEMPTED_COUNTS}. */

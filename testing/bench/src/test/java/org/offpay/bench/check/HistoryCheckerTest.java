@@ -174,9 +174,17 @@ class HistoryCheckerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 0, unseen_refusal", "0, 2, unseen_refusal", "0, 3,", "0, -2,", "1, 0,"})
+  @CsvSource({
+    "0, -1, 0, unseen_refusal",
+    "0, -1, 2, unseen_refusal",
+    "0, -1, 3,",
+    "0, -1, -2,",
+    "1, -1, 0,",
+    "0, 0, 0, unseen_refusal",
+    "0, 1, 0,"
+  })
   void checkHistory_hangupDecidedLate_failsCheck1UnlessItsGatewayWasRefusing(
-      int refusingGateway, long offsetSeconds, @Nullable String exemption) {
+      int refusingGateway, int refusedShard, long offsetSeconds, @Nullable String exemption) {
     long sentMicros = START_MICROS - 50_000_000;
     long refusalMicros = sentMicros + offsetSeconds * 1_000_000;
     SimulatedRun run =
@@ -187,7 +195,7 @@ class HistoryCheckerTest {
             UploadLog log = history.addUploadLog(UploadSchedule.createUntimed(new int[] {payment}));
             log.recordStart(0, sentMicros);
             log.recordUnansweredAttempt(0, 0, sentMicros);
-            log.recordRefusal(refusingGateway, refusalMicros, refusalMicros);
+            log.recordRefusal(refusingGateway, refusedShard, refusalMicros, refusalMicros);
             super.simulate();
             log.recordEnd(0, 0, END_MICROS, history.verdicts().findFirstVerdict(payment));
             return this;
@@ -488,6 +496,68 @@ class HistoryCheckerTest {
         .isNotEmpty()
         .allMatch(text -> text.startsWith("check 7: ") && text.contains(expectedText));
     assertThat(violations.listDelays()).hasSize(isReceiptLater ? 1 : 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 3", "1, 2", "3, 0"})
+  void reportMissingPayments_threeRefusedHangupsAreLost_excusesOnlyTheCountedDiscards(
+      int discardedCount, int expectedViolationCount) {
+    ViolationCollector violations = reportLostRefusals(discardedCount);
+
+    assertThat(violations.listMessages())
+        .hasSize(expectedViolationCount)
+        .allMatch(text -> text.contains("was not in the ledger"));
+    assertThat(violations.listExemptionCounts()).containsEntry("discard", (long) discardedCount);
+  }
+
+  /** The merge of several generators' results learns of the fault only after this check. */
+  @ParameterizedTest
+  @CsvSource({
+    "0, POWER_LOSS, 1, true",
+    "0, POWER_LOSS, 4, false",
+    "1, POWER_LOSS, 1, false",
+    "0, PARTITION, 1, false"
+  })
+  void reportMissingPayments_refusedHangupIsLost_isExcusedOnlyByTimelyCrashOfItsGateway(
+      int gateway, Action action, long delaySeconds, boolean isExcused) {
+    long faultMicros = START_MICROS + delaySeconds * 1_000_000;
+    GatewayFault fault =
+        new GatewayFault(gateway, action, faultMicros, faultMicros + 1, faultMicros + 2);
+    RunConditions conditions = new RunConditions(0, 0, 0, List.of(fault));
+
+    assertThat(reportLostRefusals(0).listDelays())
+        .hasSize(3)
+        .allMatch(delay -> delay.findExemption(conditions).isPresent() == isExcused);
+  }
+
+  /** Payments 0 to 2 hang up at gateway 0 while it refuses, and settle only at their repetition. */
+  private static ViolationCollector reportLostRefusals(int discardedCount) {
+    SimulatedRun run =
+        new SimulatedRun(createWorkload("'invalid_fractions': {}")) {
+          @Override
+          protected void serveRequest(UploadLog log, int request, long micros) {}
+        }.simulate();
+    UploadSchedule schedule = UploadSchedule.createUntimed(new int[] {0, 1, 2});
+    UploadLog hangups = run.history.addUploadLog(schedule);
+    hangups.recordStart(0, START_MICROS);
+    hangups.recordUnansweredAttempt(0, 0, START_MICROS);
+    hangups.recordRefusal(0, UploadLog.ANY_SHARD, START_MICROS, START_MICROS);
+    HistoryChecker checker = new HistoryChecker(run.createModel(), wallet -> true);
+    UploadLog repetitions = run.history.addUploadLog(schedule);
+    for (int payment = 0; payment < schedule.getUploadCount(); payment++) {
+      Verdict receipt =
+          new Verdict(
+              run.history.packets().getSubject(payment),
+              Outcome.SETTLED,
+              END_MICROS / 1000,
+              1,
+              SimulatedRun.VALID_SIGNATURE);
+      repetitions.recordEnd(payment, 0, END_MICROS, receipt.encode());
+    }
+    ViolationCollector violations = new ViolationCollector();
+    violations.allowDiscards(discardedCount);
+    checker.reportMissingPayments(run.history.finalReads().listReads(), END_MICROS, violations);
+    return violations;
   }
 
   private static List<String> checkUnansweredPayments(SimulatedRun run) {

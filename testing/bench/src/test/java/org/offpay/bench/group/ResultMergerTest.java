@@ -35,6 +35,8 @@ class ResultMergerTest {
   private static final long UNIX_MICROS = 1_800_000_000_000_000L;
 
   @TempDir Path directory;
+  private long excusedDiscardCount;
+  private long discardedCount;
 
   @ParameterizedTest
   @CsvSource({
@@ -96,6 +98,7 @@ class ResultMergerTest {
             0,
             0,
             List.of(new UploadLog.Acceptance(1, UNIX_MICROS)),
+            List.of(),
             UNIX_MICROS + 45_000_000);
     String periods =
         Stream.of(servers.split(" "))
@@ -124,6 +127,21 @@ class ResultMergerTest {
       assertThat(merged.violations()).isEmpty();
       assertThat(merged.listExemptedCounts()).containsEntry(exemption, 1L);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 1", "6, 0"})
+  void mergeReports_eachGeneratorExcusesThreeDiscards_needsSixCountedOnes(
+      long countedDiscards, int expectedViolationCount) throws IOException {
+    excusedDiscardCount = 3;
+    discardedCount = countedDiscards;
+
+    Report merged =
+        ResultMerger.readParts(List.of(writePart(0), writePart(1))).mergeReports(List.of());
+
+    assertThat(merged.violations())
+        .hasSize(expectedViolationCount)
+        .allMatch(text -> text.startsWith("check 7: 6 refused payments are missing"));
   }
 
   @ParameterizedTest
@@ -195,6 +213,8 @@ class ResultMergerTest {
             5_000,
             TestReports.createReport(createWorkload(""), List.of(), statistics)
                 .withDetail("setup_ticket_count", 64L)
+                .withDetail(Report.EXEMPTED_COUNTS, Map.of("discard", excusedDiscardCount))
+                .withDetail(Report.DISCARDED_PACKETS, discardedCount)
                 .withDetail(Report.UPLOAD_DEADLINES, Map.of("allowance-" + index, index)),
             statistics,
             500,

@@ -19,9 +19,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -33,6 +35,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.offpay.admin.ClusterDirectory;
 import org.offpay.admin.ServerId;
 import org.offpay.admin.provision.ClusterLayout;
@@ -52,6 +56,7 @@ import org.offpay.protocol.encoding.ByteReader;
 import org.offpay.protocol.sync.DatagramToken;
 import org.offpay.protocol.sync.SyncRequest;
 import org.offpay.protocol.sync.SyncResponse;
+import org.offpay.protocol.upload.RefusalScope;
 import org.offpay.protocol.upload.UploadResult;
 
 /** Uploads requests of 4 packets to two fake gateways on loopback. */
@@ -70,6 +75,7 @@ class GatewayClientTest {
   private final BlockingQueue<ReceivedRequest> received = new LinkedBlockingQueue<>();
   private volatile IntFunction<UploadResult> resultOfPacket = index -> DECIDED;
   private volatile int silentGateway = -1;
+  private final Queue<String> refusalScopes = new ConcurrentLinkedQueue<>();
   private final List<DatagramSocket> datagramSockets = new ArrayList<>();
   private final AtomicInteger datagramCount = new AtomicInteger();
   private SslContext clientTls;
@@ -114,6 +120,16 @@ class GatewayClientTest {
     assertThat(IntStream.range(0, 4).map(log::getGateway)).containsExactly(0, 0, 0, 1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"gateway, -1", "shard, 0"})
+  void sendRequest_refusal_isRecordedWithItsScope(String scope, int expectedShard) {
+    refusalScopes.add(scope);
+
+    UploadLog log = sendRequests("'gateway_zipf_exponent': 30", 1);
+
+    assertThat(log.listRefusals()).map(UploadLog.Refusal::shard).containsOnly(expectedShard);
+  }
+
   @Test
   void sendRequest_gatewayDown_failsOver() {
     servers.get(0).stop(0);
@@ -140,7 +156,7 @@ class GatewayClientTest {
 
     assertThat(received.poll(1, TimeUnit.MINUTES).packetCount()).isEqualTo(4);
     assertThat(log.isAnswered(0)).isFalse();
-    assertThat(log.getDeliveryMicros(0)).isLessThan(HistoryClock.NEVER);
+    assertThat(log.getDeliveryMicros(0, 0)).isLessThan(HistoryClock.NEVER);
   }
 
   @Test
@@ -148,8 +164,8 @@ class GatewayClientTest {
     UploadLog log = sendRequests("'uplink': {'slow_fraction': 1, 'slow_bytes_per_s': 1000}", 1);
 
     assertThat(log.isAnswered(0)).isTrue();
-    assertThat(log.getDeliveryMicros(0) - log.getStartMicros(0)).isGreaterThan(1_200_000);
-    assertThat(log.getEndMicros(0) - log.getDeliveryMicros(0)).isGreaterThan(300_000);
+    assertThat(log.getDeliveryMicros(0, 0) - log.getStartMicros(0)).isGreaterThan(1_200_000);
+    assertThat(log.getEndMicros(0) - log.getDeliveryMicros(0, 0)).isGreaterThan(300_000);
   }
 
   @Test
@@ -227,7 +243,7 @@ class GatewayClientTest {
     UploadLog log = sendRequests(DATAGRAMS, 3);
 
     assertThat(IntStream.range(0, 12)).allMatch(log::isAnswered);
-    assertThat(log.getDeliveryMicros(2)).isLessThan(HistoryClock.NEVER);
+    assertThat(log.getDeliveryMicros(2, 8)).isLessThan(HistoryClock.NEVER);
     assertThat(activity.getDatagramCounts().uploadCount()).isEqualTo(12);
     assertThat(activity.getOversizedAnswerCount()).isZero();
   }
@@ -326,6 +342,13 @@ class GatewayClientTest {
     int packetCount = SyncRequest.decode(exchange.getRequestBody().readAllBytes()).packets().size();
     received.add(new ReceivedRequest(gateway, exchange.getRemoteAddress().getPort(), packetCount));
     if (silentGateway == gateway) {
+      return;
+    }
+    String scope = refusalScopes.poll();
+    if (scope != null) {
+      exchange.getResponseHeaders().add(RefusalScope.HEADER, scope);
+      exchange.sendResponseHeaders(429, -1);
+      exchange.close();
       return;
     }
     byte[] body = createResponse(packetCount, List.of(), new byte[0]);
