@@ -16,6 +16,7 @@ whichever gateway had got them. They are probably of the same kind as the 62, bu
 - A missing payment now carries its unseen refusals to the merge. A crash within 3 s or a lost disk excuses it, and nothing else does.
 - One counted discard switched check 7 off for every refused hang-up. It now excuses one payment, also across generators.
 - One shard's refusal excused the hang-ups of all shards at that gateway. Both checkers now use the refusal's scope.
+- Check 7's wait restarted at any shrinking of the overflow logs. It now requires a replay of 1,000 packets a second.
 - Reading the gateway found one loss that nothing counted: a complete upload that got 429 from the byte budget, while its client seemed connected. A phone that has lost its network
   seems so too. Those packets now go to the overflow log. The run above had no sign of a full byte budget.
 

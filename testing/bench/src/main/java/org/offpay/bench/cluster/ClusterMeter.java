@@ -3,6 +3,7 @@ package org.offpay.bench.cluster;
 import static org.offpay.admin.MonitoringClient.sumSeries;
 
 import java.time.Duration;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -92,10 +93,16 @@ public final class ClusterMeter {
         .sum();
   }
 
-  /** Returns the size of the running gateways' overflow logs. */
-  public double measureOverflowBytes() {
+  /** Returns the sizes of the running servers' overflow logs. */
+  public DoubleSummaryStatistics measureOverflowBytes() {
     return scrapeMetrics().values().stream()
-        .flatMap(String::lines)
+        .mapToDouble(ClusterMeter::sumOverflowBytes)
+        .summaryStatistics();
+  }
+
+  private static double sumOverflowBytes(String metrics) {
+    return metrics
+        .lines()
         .filter(line -> line.startsWith("offpay_gateway_spool_size_bytes{partition=\"refused"))
         .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
         .sum();

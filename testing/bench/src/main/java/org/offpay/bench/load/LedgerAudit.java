@@ -5,6 +5,7 @@ import static org.offpay.bench.check.RunConditions.SETTLEMENT_TIMEOUT_MICROS;
 import static org.offpay.bench.history.HistoryClock.MICROS_PER_SECOND;
 
 import java.util.BitSet;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -106,8 +107,8 @@ final class LedgerAudit {
   }
 
   /**
-   * Reads the wallets of {@code payments} until they reflect them. After the timeout, which
-   * restarts while the gateways' overflow logs shrink, returns when the last reads started.
+   * Reads the wallets of {@code payments} until they reflect them. After the {@link
+   * SettlementDeadline}, returns when the last reads started.
    */
   private OptionalLong waitForSettlement(int[] payments) throws InterruptedException {
     BitSet wallets = new BitSet();
@@ -117,17 +118,20 @@ final class LedgerAudit {
         wallets.set(plan.payments().getPayee(payment));
       }
     }
-    long deadlineMicros = HistoryClock.getMicros() + SETTLEMENT_TIMEOUT_MICROS;
     boolean hasRefusals =
         history.uploadLogs().stream().anyMatch(log -> !log.listRefusals().isEmpty());
-    double minOverflowBytes = hasRefusals ? fixture.getMeter().measureOverflowBytes() : 0;
+    SettlementDeadline deadline =
+        new SettlementDeadline(
+            HistoryClock.getMicros(),
+            hasRefusals
+                ? fixture.getMeter().measureOverflowBytes()
+                : new DoubleSummaryStatistics());
     for (int round = 0; ; round++) {
       long roundMicros = HistoryClock.getMicros();
-      // A refused hang-up has no deadline. Check 1 times the others by their receipts.
-      double overflowBytes = minOverflowBytes > 0 ? fixture.getMeter().measureOverflowBytes() : 0;
-      if (overflowBytes < minOverflowBytes) {
-        minOverflowBytes = overflowBytes;
-        deadlineMicros = roundMicros + SETTLEMENT_TIMEOUT_MICROS;
+      // Check 1 times the hang-ups that were not refused by their receipts.
+      if (deadline.isExtendable()) {
+        deadline.recordOverflowBytes(
+            roundMicros, fixture.getMeter().measureOverflowBytes().getSum());
       }
       ReadLog log = ReadLog.createForAllWallets(plan.activeWalletCount());
       fixture.readLedger(history.walletIds(), log);
@@ -136,7 +140,7 @@ final class LedgerAudit {
       ViolationCollector violations = new ViolationCollector();
       createChecker().checkUnansweredPayments(reads, violations);
       if (!isTrueForAny(
-          "unsettled-" + round, !violations.isEmpty() && roundMicros <= deadlineMicros)) {
+          "unsettled-" + round, !violations.isEmpty() && roundMicros <= deadline.getMicros())) {
         history.hangupReads().addAll(reads);
         return violations.isEmpty() ? OptionalLong.empty() : OptionalLong.of(roundMicros);
       }
