@@ -19,11 +19,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -75,7 +73,8 @@ class GatewayClientTest {
   private final BlockingQueue<ReceivedRequest> received = new LinkedBlockingQueue<>();
   private volatile IntFunction<UploadResult> resultOfPacket = index -> DECIDED;
   private volatile int silentGateway = -1;
-  private final Queue<String> refusalScopes = new ConcurrentLinkedQueue<>();
+  private volatile String refusalScope = "";
+  private volatile UploadLog currentLog;
   private final List<DatagramSocket> datagramSockets = new ArrayList<>();
   private final AtomicInteger datagramCount = new AtomicInteger();
   private SslContext clientTls;
@@ -123,7 +122,7 @@ class GatewayClientTest {
   @ParameterizedTest
   @CsvSource({"gateway, -1", "shard, 0"})
   void sendRequest_refusal_isRecordedWithItsScope(String scope, int expectedShard) {
-    refusalScopes.add(scope);
+    refusalScope = scope;
 
     UploadLog log = sendRequests("'gateway_zipf_exponent': 30", 1);
 
@@ -327,6 +326,7 @@ class GatewayClientTest {
     Workload workload = createWorkload("'packets_per_request': {'min': 4, 'max': 4}, " + members);
     History history = new SimulatedRun(workload).simulate().history;
     UploadLog log = history.addUploadLog(history.plan().timedUploads());
+    currentLog = log;
     try (GatewayClient client =
         new GatewayClient(addresses, clientTls, ConnectionProfile.fromWorkload(workload))) {
       activity = client.getActivity();
@@ -344,9 +344,9 @@ class GatewayClientTest {
     if (silentGateway == gateway) {
       return;
     }
-    String scope = refusalScopes.poll();
-    if (scope != null) {
-      exchange.getResponseHeaders().add(RefusalScope.HEADER, scope);
+    // A client reads no further response once a hedged attempt has succeeded.
+    if (!refusalScope.isEmpty() && currentLog.listRefusals().isEmpty()) {
+      exchange.getResponseHeaders().add(RefusalScope.HEADER, refusalScope);
       exchange.sendResponseHeaders(429, -1);
       exchange.close();
       return;
