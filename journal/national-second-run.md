@@ -73,3 +73,30 @@ A healthy second of the peak takes 76 cores in the JVMs, against an aim of 48. T
 
 Registering took 62 s instead of 125 with twice the batches in flight, and issuing 105 s instead of 168. Reading only a generator's own wallets from the snapshots did not shorten the checks: **that was a wrong guess.**
 Each generator also asks every shard for its summary, which scans all accounts, and stack samples showed the nodes' two audit threads in such scans. A replica now keeps the last summary. That is not yet measured.
+
+## Comparison with 0.7.0 on one machine
+
+0.7.0 (d6926b7) alternated with ffca6ede by [the earlier method](verify-once.md#three-run-comparison), with `--shards 3` for the new build, which is 0.7.0's default. Each commit ran its own generator.
+**Three pairs were planned, and two finished:** a run of both workloads took 5 to 6 minutes, and the time limit ended 0.7.0's third peak during its checks, without a report. So each median is
+the mean of two runs. All eight results passed every check without an exemption. CPU is in us for each of the 3.75 million uploads, and latency is the uploads', in ms.
+
+| `national-peak` | Gateways | Nodes | Total | p50 | p99 | Max |
+|---|--:|--:|--:|--:|--:|--:|
+| 0.7.0, run 1 | 82.9 | 29.0 | 111.9 | 174 | 740 | 6,611 |
+| ffca6ede, run 1 | 39.8 | 54.8 | 94.6 | 78 | 308 | 2,408 |
+| 0.7.0, run 2 | 85.6 | 32.9 | 118.5 | 257 | 1,039 | 6,930 |
+| ffca6ede, run 2 | 45.8 | 61.9 | 107.7 | 86 | 327 | 1,417 |
+| **Ratio of the medians** | 0.51 | 1.88 | 0.88 | 0.38 | 0.36 | 0.28 |
+
+| `national-late` | Gateways | Nodes | Total | p50 | p99 | Max |
+|---|--:|--:|--:|--:|--:|--:|
+| 0.7.0, run 1 | 63.3 | 39.9 | 103.2 | 141 | 547 | 3,697 |
+| ffca6ede, run 1 | 49.8 | 20.0 | 69.9 | 68 | 292 | 2,337 |
+| 0.7.0, run 2 | 67.0 | 44.1 | 111.1 | 148 | 571 | 3,779 |
+| ffca6ede, run 2 | 44.9 | 19.2 | 64.1 | 60 | 219 | 2,288 |
+| **Ratio of the medians** | 0.73 | 0.47 | 0.63 | 0.44 | 0.46 | 0.62 |
+
+- **The host was contended.** It withheld 199, 341, 474 and 70 CPU seconds from the four runs, in the order of the rows, set-up included, against 3 to 91 in the earlier comparison.
+  0.7.0's own p99 at the peak was about twice its earlier one, so the peak's ratios probably overstate the gain.
+- **The new build's latency is below every run of ffa1e761, and its median CPU is higher.** The late storm took 67 us against 43, and its ratio to 0.7.0 rose from 0.44 to 0.63, while 0.7.0's own cost
+  rose by only a tenth. The peak took 101 us against 86, where 0.7.0's rose by a third. The cause was not traced; the shorter dispatch period is a candidate.
