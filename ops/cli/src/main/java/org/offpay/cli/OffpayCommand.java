@@ -1,5 +1,6 @@
 package org.offpay.cli;
 
+import java.util.List;
 import org.offpay.cli.audit.AuditCommand;
 import org.offpay.cli.bank.BankCommand;
 import org.offpay.cli.bench.BenchCommand;
@@ -26,39 +27,50 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
 
 /** The entry point with every subcommand. */
-@Command(
-    subcommands = {
-      DemoCommand.class,
-      ClusterCommand.class,
-      InitCommand.class,
-      NodeCommand.class,
-      GatewayCommand.class,
-      StatusCommand.class,
-      ConsoleCommand.class,
-      TopologyCommand.class,
-      KeysCommand.class,
-      TlsCommand.class,
-      MonitoringCommand.class,
-      BackupCommand.class,
-      OverrideRecoveryCommand.class,
-      HealingCommand.class,
-      ExpiryCommand.class,
-      BankCommand.class,
-      AuditCommand.class,
-      BenchCommand.class,
-      WalletCommand.class,
-      SimulateCommand.class,
-      HelpCommand.class,
-    })
 public final class OffpayCommand extends RootCommand {
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          DemoCommand.class,
+          ClusterCommand.class,
+          InitCommand.class,
+          NodeCommand.class,
+          GatewayCommand.class,
+          StatusCommand.class,
+          ConsoleCommand.class,
+          TopologyCommand.class,
+          KeysCommand.class,
+          TlsCommand.class,
+          MonitoringCommand.class,
+          BackupCommand.class,
+          OverrideRecoveryCommand.class,
+          HealingCommand.class,
+          ExpiryCommand.class,
+          BankCommand.class,
+          AuditCommand.class,
+          BenchCommand.class,
+          WalletCommand.class,
+          SimulateCommand.class,
+          HelpCommand.class);
+
   private OffpayCommand() {}
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine().execute(arguments));
+    System.exit(new OffpayCommand().createParser(selectSubcommands(arguments)).execute(arguments));
   }
 
   /** Returns the parser with every subcommand and the shared error handling. */
   public static CommandLine createCommandLine() {
-    return new OffpayCommand().createParser();
+    return new OffpayCommand().createParser(SUBCOMMANDS);
+  }
+
+  /** Modelling every subcommand costs each start time and heap, so this omits the unnamed ones. */
+  private static List<Class<?>> selectSubcommands(String[] arguments) {
+    for (Class<?> type : SUBCOMMANDS) {
+      Command command = type.getAnnotation(Command.class);
+      if (arguments.length > 0 && command.name().equals(arguments[0]) && !command.helpCommand()) {
+        return List.of(type);
+      }
+    }
+    return SUBCOMMANDS;
   }
 }

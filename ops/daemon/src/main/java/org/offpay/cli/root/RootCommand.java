@@ -1,6 +1,7 @@
 package org.offpay.cli.root;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -29,8 +30,15 @@ public abstract class RootCommand {
 
   /** Returns the parser with every subcommand and the shared error handling. */
   protected final CommandLine createParser() {
+    return createParser(List.of());
+  }
+
+  /** As {@link #createParser()}, with {@code subcommands} beside those of the annotation. */
+  protected final CommandLine createParser(List<Class<?>> subcommands) {
+    CommandLine parser = new CommandLine(this);
+    subcommands.forEach(parser::addSubcommand);
     ErrorReporter errorReporter = new ErrorReporter(() -> stackTraceRequested);
-    return new CommandLine(this)
+    return parser
         .setExpandAtFiles(false)
         .setExecutionStrategy(RootCommand::executeAndCheckOutput)
         .setCaseInsensitiveEnumValuesAllowed(true)
