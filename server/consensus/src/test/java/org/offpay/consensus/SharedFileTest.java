@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.offpay.consensus.network.MessageType;
@@ -107,6 +108,28 @@ class SharedFileTest extends ClusterTestBase {
     waitForFile(node4, "b", 2);
     node1.start();
     node2.start();
+    cluster.waitUntil(() -> node3.hasRole(ReplicaRole.REMOVED));
+  }
+
+  @Test
+  void move_noMemberConfirmsItsFiles_leavingReplicaKeepsThem() throws IOException {
+    TestNode node4 = cluster.getNode(4);
+    AtomicInteger droppedCount = new AtomicInteger();
+    cluster.network.dropRequests(
+        type ->
+            type == MessageType.COUNT_MISSING_BYTES
+                ? droppedCount.incrementAndGet() > 0
+                : type == MessageType.FIND_SNAPSHOT);
+    compactLogs(node1);
+    cluster.setMembership(1, 2, 4);
+    node4.start();
+
+    // The second round of three requests starts only after the first has been evaluated.
+    cluster.waitUntil(() -> droppedCount.get() > 3 || node3.hasRole(ReplicaRole.REMOVED));
+    assertThat(node3.hasRole(ReplicaRole.REMOVED)).isFalse();
+
+    resumeFetches();
+
     cluster.waitUntil(() -> node3.hasRole(ReplicaRole.REMOVED));
   }
 

@@ -11,14 +11,13 @@ import org.offpay.consensus.network.MessageType;
 import org.offpay.consensus.recovery.StateQuery;
 
 /**
- * Finds out that a replica outside the desired membership has left the group. Its own log cannot
- * tell, because the leader stops replicating to it. It counts as removed only once no member is
- * known to lack a shared file, for which it may be one of few sources. Confined to the periodic
- * checks.
+ * Finds out that a replica outside the desired membership has left the group, and may delete its
+ * files. Its own log cannot tell, because the leader stops replicating to it. Confined to the
+ * periodic checks.
  */
 final class RemovalDetector {
   private final GroupChannel channel;
-  private final Map<Integer, Long> missingBytesByNodeId = new ConcurrentHashMap<>();
+  private final DeletionCondition condition = new DeletionCondition();
   private CompletableFuture<Boolean> query = CompletableFuture.completedFuture(false);
 
   RemovalDetector(GroupChannel channel) {
@@ -36,22 +35,25 @@ final class RemovalDetector {
               .collectResponses(channel, desired.nodeIds(), StateQuery.TIMEOUT_MILLIS)
               .thenApply(
                   responses ->
-                      responses.values().stream()
-                          .map(StateQuery.Response::report)
-                          .anyMatch(report -> report.provesRemoval(nodeId, localTail)))
+                      responses.entrySet().stream()
+                          .filter(
+                              entry -> entry.getValue().report().provesRemoval(nodeId, localTail))
+                          .map(Map.Entry::getKey)
+                          .toList())
               .thenCompose(
-                  isRemoved ->
-                      isRemoved
-                          ? confirmFiles(desired.nodeIds())
-                          : CompletableFuture.completedFuture(false));
+                  currentIds ->
+                      currentIds.isEmpty()
+                          ? CompletableFuture.completedFuture(false)
+                          : confirmFiles(desired.nodeIds(), currentIds));
     }
     return query.getNow(false);
   }
 
-  /** A member that does not answer counts with its last answer. One of 0.7.0 never answers. */
-  private CompletableFuture<Boolean> confirmFiles(List<Integer> nodeIds) {
+  private CompletableFuture<Boolean> confirmFiles(
+      List<Integer> memberIds, List<Integer> currentIds) {
+    Map<Integer, Long> missingBytesByNodeId = new ConcurrentHashMap<>();
     CompletableFuture<?>[] calls =
-        nodeIds.stream()
+        memberIds.stream()
             .map(
                 nodeId ->
                     channel
@@ -65,7 +67,7 @@ final class RemovalDetector {
     return CompletableFuture.allOf(calls)
         .handle(
             (unused, error) ->
-                nodeIds.stream()
-                    .allMatch(nodeId -> missingBytesByNodeId.getOrDefault(nodeId, 0L) == 0));
+                condition.evaluateRound(
+                    memberIds, currentIds, missingBytesByNodeId, System.nanoTime()));
   }
 }
