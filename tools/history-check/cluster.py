@@ -23,6 +23,7 @@ FOLLOWER = "follower"
 JAVA_OPTIONS = "-Xms384m -Xmx768m -XX:ActiveProcessorCount=2 -Doffpay.warmUp.maxSeconds=0"
 BASE_PORT = int(os.environ.get("BASE_PORT", "7400"))
 COMMAND_TIMEOUT_S = 300
+GATEWAY_ISOLATION_PROBLEM = "it gets no answer from any shard"
 FAKETIME_PATTERN = "*/faketime/libfaketimeMT.so.1"
 
 
@@ -135,6 +136,11 @@ class ServerProcesses:
 
     def fetch_monitoring_page(self, server: str, path: str) -> str | None:
         """Returns None unless the server answers with status 200."""
+        response = self._request_monitoring_page(server, path)
+        return response[1] if response and response[0] == http.HTTPStatus.OK else None
+
+    def _request_monitoring_page(self, server: str, path: str) -> tuple[int, str] | None:
+        """Returns the status and the body, or None if the server does not answer."""
         token = (self.directory / "monitoring-tokens/metrics").read_text().strip()
         connection = http.client.HTTPConnection(
             self.host, self.get_monitoring_port(server), timeout=2
@@ -145,8 +151,7 @@ class ServerProcesses:
         ):
             connection.request("GET", path, headers={"Authorization": f"Bearer {token}"})
             response = connection.getresponse()
-            if response.status == 200:
-                return response.read().decode()
+            return response.status, response.read().decode()
         return None
 
     def get_recovery_directory(self) -> Path:
@@ -294,7 +299,11 @@ class Cluster(ServerProcesses):
         self.set_isolated(server, False)
 
     def is_ready(self, server: str) -> bool:
-        return self.fetch_monitoring_page(server, "/ready") is not None
+        """Ends a crash's exemptions, so a gateway that serves but reaches no shard is ready."""
+        response = self._request_monitoring_page(server, "/ready")
+        return response is not None and (
+            response[0] == http.HTTPStatus.OK or response[1].strip() == GATEWAY_ISOLATION_PROBLEM
+        )
 
     def wait_until_ready(self, server: str) -> None:
         wait_until(lambda: self.is_ready(server), f"{server} is ready")

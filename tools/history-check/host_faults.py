@@ -137,9 +137,11 @@ class HostFaultInjector:
         restart_us = get_time_us()
         for server in actions:
             self._cluster.start_server(server)
-        for server, action in actions.items():
+        # The gateway comes first, so that the node's recovery does not extend its exemptions.
+        for server in (gateway, node):
             self._cluster.wait_until_ready(server)
-            self._recorder.faults.append(Fault(server, action, start_us, get_time_us(), restart_us))
+            fault = Fault(server, actions[server], start_us, get_time_us(), restart_us)
+            self._recorder.faults.append(fault)
         self.nodes.append(node)
 
     def _is_member(self, server: str) -> bool:

@@ -1,5 +1,7 @@
 package org.offpay.gateway;
 
+import static org.offpay.cluster.monitoring.MonitoringServer.ISOLATION_PROBLEM;
+
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -78,8 +80,6 @@ public final class GatewayServer implements AutoCloseable {
   /** Set and explained in {@code gateway.options}. */
   private static final Duration DRAIN_DURATION =
       Duration.ofSeconds(Long.getLong("offpay.drain.seconds", 0));
-
-  private static final String ISOLATION_PROBLEM = "it gets no answer from any shard";
 
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
   private volatile Supplier<Optional<String>> readinessProblem = () -> Optional.of("starting");
@@ -232,9 +232,10 @@ public final class GatewayServer implements AutoCloseable {
     // When the whole ledger is down, the gateways must still get packets, which they keep.
     readinessProblem =
         () ->
-            isIsolated.getAsBoolean() && !peers.isOutageGeneral()
-                ? Optional.of(ISOLATION_PROBLEM)
-                : Optional.of("warming up").filter(unused -> warmUp.isRunning());
+            warmUp.isRunning()
+                ? Optional.of("warming up")
+                : Optional.of(ISOLATION_PROBLEM)
+                    .filter(unused -> isIsolated.getAsBoolean() && !peers.isOutageGeneral());
     hasLoadBalancer = monitoring::isPolledForReadiness;
     logger.info("{} serves the public API on {}", identity, config.publicListenAddress());
   }

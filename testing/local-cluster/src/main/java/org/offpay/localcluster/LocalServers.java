@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.offpay.admin.ClusterAdmin;
@@ -20,6 +21,7 @@ import org.offpay.admin.Polling;
 import org.offpay.admin.ServerId;
 import org.offpay.admin.provision.MonitoringTokens;
 import org.offpay.cluster.config.Address;
+import org.offpay.cluster.monitoring.MonitoringServer;
 import org.offpay.consensus.RaftHost;
 import org.offpay.io.FileIo;
 import org.offpay.localcluster.process.MachineCapacity;
@@ -119,12 +121,22 @@ public final class LocalServers {
     waitUntilReady(server, () -> {});
   }
 
+  /** Like {@link #waitUntilReady}, but does not wait for the gateway to reach a shard. */
+  public void waitUntilServing(ServerId gateway) {
+    waitUntilReady(
+        gateway, problem -> problem.endsWith(MonitoringServer.ISOLATION_PROBLEM), () -> {});
+  }
+
   private void waitUntilReady(ServerId server, Runnable retryAction) {
+    waitUntilReady(server, problem -> false, retryAction);
+  }
+
+  private void waitUntilReady(ServerId server, Predicate<String> isIgnored, Runnable retryAction) {
     Address address = server.getMonitoringAddress(directory.readTopology());
     MonitoringClient monitoring = new MonitoringClient(directory);
     Polling.waitForValue(
         READY_TIMEOUT,
-        () -> monitoring.findReadinessProblem(address).join(),
+        () -> monitoring.findReadinessProblem(address).join().filter(isIgnored.negate()),
         problem -> {
           checkNoCrash();
           problem.ifPresent(text -> retryAction.run());

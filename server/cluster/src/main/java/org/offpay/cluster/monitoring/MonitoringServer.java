@@ -30,6 +30,9 @@ import org.offpay.cluster.config.Topology;
  * callers with a token that {@link MonitoringAccess} lists.
  */
 public final class MonitoringServer implements AutoCloseable {
+  /** Why a gateway that otherwise serves is not ready. tools/history-check matches this text. */
+  public static final String ISOLATION_PROBLEM = "it gets no answer from any shard";
+
   public static final String TOPOLOGY_FORMAT_METRIC = "offpay_topology_format";
 
   /**

@@ -122,7 +122,7 @@ public final class FaultInjector {
             () -> {
               FaultPeriod period = applyAndUndo(fault, server, fileOffsetMicros);
               periods.add(period);
-              target.requireLocalCluster().waitUntilCaughtUp(server);
+              waitForRecovery(server);
               faulted.markRecovered(server);
               serverFaults.add(
                   new ServerFault(
@@ -142,6 +142,16 @@ public final class FaultInjector {
     finishedFaults.add(
         new FaultFigures(
             fault.atSeconds(), fault.action(), fault.target(), periods, recoverySeconds.get()));
+  }
+
+  /** Ends the fault's exemptions, which must not cover a gateway that serves but is isolated. */
+  private void waitForRecovery(ServerId server) {
+    LocalCluster cluster = target.requireLocalCluster();
+    if (server.isNode()) {
+      cluster.waitUntilCaughtUp(server);
+    } else {
+      cluster.getServers().waitUntilServing(server);
+    }
   }
 
   public List<FaultFigures> listFaults() {

@@ -48,6 +48,8 @@ class LoadBalancerTest {
     waitUntilAsserted(() -> assertThat(getReadyStatus(1)).isEqualTo(503));
     waitUntilAsserted(() -> assertThat(listAvoidedIds(0)).containsExactly(1));
     assertThat(getReadyStatus(0)).isEqualTo(200);
+    // The benchmark ends a gateway's fault here, so that its isolation excuses no late payment.
+    cluster.getServers().waitUntilServing(SECOND);
 
     // No gateway is better now, and each must still get packets.
     NetworkPartition outage = cluster.getNetwork().isolateServer(ServerId.ofGateway(0));
