@@ -190,7 +190,7 @@ public final class GatewayServer implements AutoCloseable {
     List<Route> publicRoutes = new ArrayList<>(api.listPublicRoutes());
     publicRoutes.add(UploadHandler.createRoute(intake, registry));
     publicRoutes.addAll(
-        WebWalletRoutes.createRoutes(Zones.listPublicUrls(ledger.getTopology().gateways())));
+        WebWalletRoutes.createRoutes(() -> Zones.listPublicUrls(ledger.getTopology().gateways())));
     SyncService sync =
         new SyncService(api.getOperations(), intake, budget, requestVerifier, registry);
     PeerMonitor peers =

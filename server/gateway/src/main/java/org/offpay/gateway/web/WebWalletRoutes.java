@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.offpay.api.wallet.WebWalletLinks.PATH;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -12,9 +13,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.offpay.api.ApiJson;
 import org.offpay.gateway.http.RequestHandler;
 import org.offpay.gateway.http.Route;
@@ -40,11 +43,30 @@ public final class WebWalletRoutes {
   /** What the service worker downloads for offline use. */
   record Release(String digest, SortedMap<String, String> digestsByPath) {}
 
-  private WebWalletRoutes() {}
+  /** The two files that depend on the gateways' URLs. */
+  private record EntryFiles(String sources, StaticFile page, StaticFile worker) {}
 
-  /** {@code gatewayUrls} are those to which the wallet may fail over. */
-  public static List<Route> createRoutes(List<URI> gatewayUrls) throws IOException {
-    Map<String, RequestHandler> handlersByPath = new HashMap<>(loadFiles(gatewayUrls));
+  private final Supplier<List<URI>> gatewayUrls;
+  private final Map<String, byte[]> otherContents;
+  private final String pageTemplate;
+  private final String workerTemplate;
+  private final String policyTemplate;
+
+  /** Guarded by this. */
+  private @Nullable EntryFiles entryFiles;
+
+  private WebWalletRoutes(Supplier<List<URI>> gatewayUrls) throws IOException {
+    this.gatewayUrls = gatewayUrls;
+    otherContents = ResourceTree.readFiles("/web-wallet");
+    pageTemplate = new String(Objects.requireNonNull(otherContents.remove(PAGE)), UTF_8);
+    workerTemplate =
+        new String(Objects.requireNonNull(otherContents.remove(SERVICE_WORKER)), UTF_8);
+    policyTemplate = createSecurityPolicy(pageTemplate);
+  }
+
+  /** {@code gatewayUrls} gives those to which the wallet may currently fail over. */
+  public static List<Route> createRoutes(Supplier<List<URI>> gatewayUrls) throws IOException {
+    Map<String, RequestHandler> handlersByPath = new WebWalletRoutes(gatewayUrls).createHandlers();
     for (String shortPath : List.of("/", PATH.substring(0, PATH.length() - 1))) {
       handlersByPath.put(
           shortPath, request -> request.sendResponse(ServerResponse.ofRedirect(RELATIVE_PATH)));
@@ -55,34 +77,56 @@ public final class WebWalletRoutes {
     return routes;
   }
 
-  private static Map<String, StaticFile> loadFiles(List<URI> gatewayUrls) throws IOException {
-    Map<String, byte[]> contents = ResourceTree.readFiles("/web-wallet");
-    String worker = new String(Objects.requireNonNull(contents.remove(SERVICE_WORKER)), UTF_8);
-    contents.put(
-        SERVICE_WORKER, worker.replace("@RELEASE@", describeRelease(contents)).getBytes(UTF_8));
-
-    String policy =
-        createSecurityPolicy(Objects.requireNonNull(contents.get(PAGE)))
-            .replace("@GATEWAYS@", formatSources(gatewayUrls));
-    Map<String, StaticFile> filesByPath = new HashMap<>();
-    for (Map.Entry<String, byte[]> file : contents.entrySet()) {
-      filesByPath.put(
-          PATH + getRelativePath(file.getKey()),
-          new StaticFile(file.getKey(), file.getValue(), policy));
+  private Map<String, RequestHandler> createHandlers() throws IOException {
+    Map<String, RequestHandler> handlersByPath = new HashMap<>();
+    for (Map.Entry<String, byte[]> file : otherContents.entrySet()) {
+      handlersByPath.put(
+          PATH + file.getKey(), new StaticFile(file.getKey(), file.getValue(), formatPolicy("")));
     }
-    return filesByPath;
+    handlersByPath.put(PATH, request -> getEntryFiles().page().handleRequest(request));
+    handlersByPath.put(
+        PATH + SERVICE_WORKER, request -> getEntryFiles().worker().handleRequest(request));
+    return handlersByPath;
   }
 
-  private static String describeRelease(Map<String, byte[]> contents) {
-    SortedMap<String, String> digests = new TreeMap<>();
-    contents.forEach(
-        (name, content) -> digests.put(getRelativePath(name), StaticFile.formatDigest(content)));
+  private synchronized EntryFiles getEntryFiles() {
+    String sources = formatSources(gatewayUrls.get());
+    if (entryFiles == null || !entryFiles.sources().equals(sources)) {
+      try {
+        entryFiles = createEntryFiles(sources);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    return entryFiles;
+  }
+
+  /**
+   * The service worker stores the page with its policy. So the page's content also names {@code
+   * sources}, which makes each change of them a new release.
+   */
+  private EntryFiles createEntryFiles(String sources) throws IOException {
+    byte[] page = (pageTemplate + "<!-- Gateways:" + sources + " -->\n").getBytes(UTF_8);
+    byte[] worker = workerTemplate.replace("@RELEASE@", describeRelease(page)).getBytes(UTF_8);
+    return new EntryFiles(
+        sources,
+        new StaticFile(PAGE, page, formatPolicy(sources)),
+        new StaticFile(SERVICE_WORKER, worker, formatPolicy("")));
+  }
+
+  private String describeRelease(byte[] page) {
+    SortedMap<String, String> digests = new TreeMap<>(Map.of("", StaticFile.formatDigest(page)));
+    otherContents.forEach((name, content) -> digests.put(name, StaticFile.formatDigest(content)));
     Release release = new Release(StaticFile.formatDigest(ApiJson.write(digests)), digests);
     return new String(ApiJson.write(release), UTF_8);
   }
 
-  private static String createSecurityPolicy(byte[] page) throws IOException {
-    Matcher importMap = IMPORT_MAP.matcher(new String(page, UTF_8));
+  private String formatPolicy(String sources) {
+    return policyTemplate.replace("@GATEWAYS@", sources);
+  }
+
+  private static String createSecurityPolicy(String page) throws IOException {
+    Matcher importMap = IMPORT_MAP.matcher(page);
     if (!importMap.find()) {
       throw new IOException("the web wallet's " + PAGE + " has no import map");
     }
@@ -96,10 +140,7 @@ public final class WebWalletRoutes {
         .filter(url -> !url.getHost().contains(":"))
         .map(url -> " https://" + url.getRawAuthority())
         .distinct()
+        .sorted()
         .collect(Collectors.joining());
-  }
-
-  private static String getRelativePath(String fileName) {
-    return fileName.equals(PAGE) ? "" : fileName;
   }
 }

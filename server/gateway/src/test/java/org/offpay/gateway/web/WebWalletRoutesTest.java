@@ -26,13 +26,16 @@ class WebWalletRoutesTest {
   private static final EventLoops EVENT_LOOPS = new EventLoops("test", 1);
   private static final HttpClient CLIENT =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private static volatile List<URI> gatewayUrls = List.of();
   private static int port;
 
   @BeforeAll
   static void startServer() throws IOException {
     port =
         HttpListener.startPlain(
-                new Address("127.0.0.1", 0), WebWalletRoutes.createRoutes(List.of()), EVENT_LOOPS)
+                new Address("127.0.0.1", 0),
+                WebWalletRoutes.createRoutes(() -> gatewayUrls),
+                EVENT_LOOPS)
             .getPort();
   }
 
@@ -54,6 +57,22 @@ class WebWalletRoutesTest {
 
     assertThat(new String(fetchPath("/wallet/service-worker.js").body(), UTF_8))
         .contains("\"lib/qr-codec.js\":\"" + digest + "\"");
+  }
+
+  @Test
+  void get_gatewayUrlsHaveChanged_allowsThemInANewRelease() throws Exception {
+    String oldTag = fetchPath("/wallet/").headers().firstValue("ETag").orElseThrow();
+    byte[] oldWorker = fetchPath("/wallet/service-worker.js").body();
+
+    gatewayUrls = List.of(URI.create("https://west.test:8443/offpay"));
+
+    HttpResponse<byte[]> page = fetchPath("/wallet/", "If-None-Match", oldTag);
+    assertThat(page.statusCode()).isEqualTo(200);
+    assertThat(page.headers().firstValue("Content-Security-Policy").orElseThrow())
+        .contains("connect-src 'self' https://west.test:8443;");
+    assertThat(new String(fetchPath("/wallet/service-worker.js").body(), UTF_8))
+        .isNotEqualTo(new String(oldWorker, UTF_8))
+        .contains("\"\":\"" + StaticFile.formatDigest(page.body()) + "\"");
   }
 
   @Test
