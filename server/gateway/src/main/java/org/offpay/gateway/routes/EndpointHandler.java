@@ -1,5 +1,6 @@
 package org.offpay.gateway.routes;
 
+import io.netty.handler.codec.http.HttpHeaderNames;
 import java.math.BigInteger;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
@@ -88,6 +89,11 @@ final class EndpointHandler<Q> implements RequestHandler {
   public void checkAccess(ServerRequest request) {
     if (!endpoint.access().isBankListener()) {
       return;
+    }
+    // A browser sends its client certificate with any page's POST, without a preflight request.
+    if (request.getHeader(HttpHeaderNames.ORIGIN) != null) {
+      throw new ApiException(
+          ErrorCode.FORBIDDEN, "the bank API refuses requests that have an Origin header");
     }
     Identity caller;
     try {

@@ -33,6 +33,7 @@ import org.offpay.systemtests.support.TestCluster;
 /** What load balancers and phones learn from gateways. */
 class LoadBalancerTest {
   private static final ServerId SECOND = ServerId.ofGateway(1);
+  private static final String ORIGIN = "Origin: https://b.test\r\n";
   private static final byte[] PROXY_V1 =
       "PROXY TCP4 192.0.2.1 192.0.2.2 5000 443\r\n".getBytes(US_ASCII);
   private static final byte[] PROXY_V2 =
@@ -100,19 +101,31 @@ class LoadBalancerTest {
       waitUntilAsserted(
           () ->
               assertThat(
-                      sendRequest(gateway.publicAddress(), "pay.test", header, "GET /v1/gateways"))
+                      sendRequest(
+                          gateway.publicAddress(), "pay.test", header, "GET /v1/gateways", ORIGIN))
                   .contains("https://pay.test/offpay")
                   .containsIgnoringCase("access-control-allow-origin: *"));
     }
     assertThat(
-            sendRequest(gateway.bankAddress(), "bank.test", new byte[0], "OPTIONS /v1/bank/policy"))
-        .startsWith("HTTP/1.1 405");
+            sendRequest(
+                gateway.bankAddress(), "bank.test", new byte[0], "OPTIONS /v1/bank/policy", ORIGIN))
+        .startsWith("HTTP/1.1 405")
+        .doesNotContainIgnoringCase("access-control");
+    assertThat(sendRequest(gateway.publicAddress(), "pay.test", new byte[0], "HEAD /wallet/"))
+        .contains("connect-src 'self' https://pay.test;");
+    assertThat(
+            sendRequest(
+                gateway.bankAddress(), "bank.test", new byte[0], "POST /v1/bank/deposits", ORIGIN))
+        .startsWith("HTTP/1.1 403")
+        .contains("Origin header")
+        .doesNotContainIgnoringCase("access-control");
     assertThat(test.runCommand("bank", "register", "buyer"))
         .contains("https://pay.test/offpay/wallet/#code=");
   }
 
   /** Connects as a TCP load balancer named {@code hostName} does, and returns the response. */
-  private String sendRequest(Address address, String hostName, byte[] proxyHeader, String request)
+  private String sendRequest(
+      Address address, String hostName, byte[] proxyHeader, String request, String... headers)
       throws IOException {
     try (Socket plain = new Socket(address.host(), address.port())) {
       plain.setSoTimeout((int) TestCluster.TIMEOUT.toMillis());
@@ -127,7 +140,8 @@ class LoadBalancerTest {
       SSLParameters parameters = socket.getSSLParameters();
       parameters.setEndpointIdentificationAlgorithm("HTTPS");
       socket.setSSLParameters(parameters);
-      String head = " HTTP/1.1\r\nHost: a\r\nOrigin: https://b.test\r\nConnection: close\r\n\r\n";
+      String head =
+          " HTTP/1.1\r\nHost: a\r\n" + String.join("", headers) + "Connection: close\r\n\r\n";
       socket.getOutputStream().write((request + head).getBytes(US_ASCII));
       return new String(socket.getInputStream().readAllBytes(), US_ASCII);
     }
