@@ -70,7 +70,7 @@ Stopped for 1.8 s of every 2 instead, on the new servers, new phones had a p99 o
 
 | Question | Chosen | Rejected |
 |---|---|---|
-| Is a gateway that reaches no shard ready? | Only if most public gateways reach none | Always unready: in an outage of the ledger the balancer would have no gateway, and packets that could have been kept would stay on phones. |
+| Is a gateway that reaches no shard ready? | Only if most public gateways that have ever answered its probes reach none | Always unready: in an outage of the ledger the balancer would have no gateway, and packets that could have been kept would stay on phones. Counting all gateways did just that where a firewall dropped the probes. |
 | How long to drain | 10 s, and only if `/ready` has been polled with the probe token. HAProxy's defaults need 6 s. | Always: each restart without a balancer would take 10 s longer. Three observed intervals: several balancers make the interval look short. |
 | The PROXY protocol | Detected by its first byte, and discarded | A setting with trusted addresses. Nothing depends on a client's address any more, so a forged header gains nothing. |
 | Where the balancer's name lives | Each gateway's entry in the topology | An option of `tls renew`: enrolment links, the list for phones and added gateways need it too. |

@@ -101,7 +101,7 @@ public final class PeerMonitor implements AutoCloseable {
         });
   }
 
-  /** Returns whether most public gateways get an answer from no shard. */
+  /** Returns whether most public gateways that have ever answered get an answer from no shard. */
   public boolean isOutageGeneral() {
     return isOutageGeneral;
   }

@@ -118,10 +118,12 @@ final class PeerTable {
     long observedMask = downMask | findBusyMask(up);
     long isolatedCount =
         answering.stream().filter(peer -> peer.status().condition() == Condition.ISOLATED).count();
+    // Without probes, each gateway must assume that the others are isolated too.
+    long knownPeerCount = peers.values().stream().filter(peer -> peer.status != null).count();
     return new Assessment(
         new PeerStatus(ownId, condition, (int) serviceMillis, observedMask),
         isAccused && (upMask & ~ownMask) != 0 ? downMask | ownMask : observedMask,
-        2 * isolatedCount > peers.size() + 1);
+        2 * isolatedCount > knownPeerCount + 1);
   }
 
   private void updateServiceTime(int sampleMillis) {

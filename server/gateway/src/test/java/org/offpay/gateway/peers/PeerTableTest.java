@@ -96,6 +96,20 @@ class PeerTableTest {
     assertThat(result.isOutageGeneral()).isTrue();
   }
 
+  @Test
+  void finishRound_isolatedAndNoPeerHasEverAnswered_isAGeneralOutage() {
+    assertThat(runRound(ISOLATED, 100).isOutageGeneral()).isTrue();
+  }
+
+  @Test
+  void finishRound_isolatedAndThePeersFallSilent_isNoGeneralOutage() {
+    runRound(SERVING, 100, createStatus(1, SERVING, 100), createStatus(2, SERVING, 100));
+
+    for (int round = 0; round < 10; round++) {
+      assertThat(runRound(ISOLATED, 100).isOutageGeneral()).isFalse();
+    }
+  }
+
   private PeerTable.Assessment runRound(Condition own, int serviceMillis, PeerStatus... answers) {
     table.startRound(List.of(1, 2));
     Arrays.stream(answers)
