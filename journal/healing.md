@@ -47,4 +47,8 @@ A member that votes but still fetches the archive counts only by its missing byt
 `run_recovery.py --only-healing`, seed 1, at 100 payments/s with a delay of 20 s, on three cores of an overloaded machine: the site's three replicas were replaced 68 s after its loss,
 although the healer and the spare were killed meanwhile. The site had them back 102 s after it was ready again, amid further faults. No check found a violation in 169,062 uploads.
 The whole run with seed 2, which first replaces every node by command, found none in 426,687 uploads and 75 faults. Its first attempt ended on a fault of the script, which assumed the id that a repeated `add-node` chooses.
-Both runs preceded the archive's separation from the snapshot. No latency was measured during healing.
+Both runs preceded the archive's separation from the snapshot. After it, at 150 payments/s, the whole run with seed 7 found no violation in 392,176 uploads and 80 faults,
+and `--only-healing` with seed 8, after a [fix of the removal](bugs/silent_member_counts_as_holder.md), none in 161,761 uploads and 28 faults. Neither fills an archive segment.
+
+A run by hand did, with two shards of 300,000 payments each, under 200 uploads/s. Healing refused a spare of 60 MB, placed one shard at 330 MB, and both at 1.2 GB.
+The spare, a `rebalance` and a `remove` were killed or failed during the moves. Every full segment ended identical on three nodes, the audit passed, and the uploads' p99 was 57 ms.
