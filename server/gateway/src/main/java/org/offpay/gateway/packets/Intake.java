@@ -54,9 +54,6 @@ public final class Intake implements AutoCloseable {
   private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long DISCARD_LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  /** Shards only seem slow to a gateway whose own threads answer each other later than this. */
-  private static final long MAX_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-
   private static final long REFUSAL_REPORT_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final double MIN_RETRIES_PER_SECOND = 5_000;
 
@@ -87,7 +84,7 @@ public final class Intake implements AutoCloseable {
   private final SpoolReplayer replayer;
   private final Queue<Upload> waitingUploads =
       new PriorityQueue<>(Comparator.comparingLong(Upload::checkNanos));
-  private boolean isLagging;
+  private final LagDetector lagDetector;
 
   /** Starts to replay {@code spool}, whose owner becomes the intake's thread. */
   public Intake(
@@ -107,6 +104,7 @@ public final class Intake implements AutoCloseable {
     EntrySpooler spooler =
         new EntrySpooler(spool, copies, new RefusalTable(2 * cacheCapacity), metrics);
     router = new PacketRouter(cluster, workers, crypto, cache, spooler);
+    lagDetector = new LagDetector(owner, client.getScheduler());
     replayer = new SpoolReplayer(spool, router);
     retrySchedule = new RetryAfterScheduler(owner.getNowNanos(), MIN_RETRIES_PER_SECOND);
     prober = new ShardProber(client);
@@ -261,6 +259,7 @@ public final class Intake implements AutoCloseable {
       Submission submission = upload.submission();
       if (nowNanos - upload.deadlineNanos() >= 0
           || (submission.hasStragglers(nowNanos) && !awaitsFailover(submission))) {
+        router.journalAdmittedEntries(submission);
         submission.finish();
       } else if (!submission.isFinished()) {
         waitingUploads.add(new Upload(submission, false, upload.deadlineNanos(), nowNanos + 1));
@@ -271,14 +270,9 @@ public final class Intake implements AutoCloseable {
         new Status(
             router.getEntryCount(),
             router.queue.getBacklogSeconds(),
-            isLagging || router.queue.getNanosSinceOverload(nowNanos) < REFUSAL_REPORT_NANOS);
-    if (router.getEntryCount() > 0 || isLagging) {
-      client
-          .getScheduler()
-          .execute(
-              () ->
-                  owner.execute(() -> isLagging = owner.getNowNanos() - nowNanos > MAX_LAG_NANOS));
-    }
+            lagDetector.isLagging()
+                || router.queue.getNanosSinceOverload(nowNanos) < REFUSAL_REPORT_NANOS);
+    lagDetector.startProbe(router.getEntryCount() > 0);
     owner.scheduleTask(this::checkTimeouts, CHECK_INTERVAL_NANOS);
   }
 
@@ -339,7 +333,9 @@ public final class Intake implements AutoCloseable {
       return new UploadAnswer(results, 0, null);
     }
     return new UploadAnswer(
-        results, shardDelaySeconds, isLagging ? RefusalScope.GATEWAY : RefusalScope.SHARD);
+        results,
+        shardDelaySeconds,
+        lagDetector.isLagging() ? RefusalScope.GATEWAY : RefusalScope.SHARD);
   }
 
   private void waitForSpool(long deadlineNanos, CompletableFuture<Long> unwrittenBytes) {

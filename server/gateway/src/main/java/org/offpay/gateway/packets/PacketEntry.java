@@ -45,6 +45,9 @@ final class PacketEntry {
   /** Null until its shard is known. */
   @Nullable ShardAdmission admission;
 
+  /** The last call that took it to its shard, until it is final. */
+  ShardAdmission.@Nullable Call call;
+
   /** The partition whose replay waits for it, if any. The journal takes precedence. */
   @Nullable Partition source;
 
@@ -108,5 +111,6 @@ final class PacketEntry {
     firstWaiter = null;
     laterWaiters = null;
     payment = null;
+    call = null;
   }
 }

@@ -189,8 +189,16 @@ final class PacketRouter {
       if (nowNanos - call.startNanos < JOURNAL_DELAY_NANOS) {
         return;
       }
-      unjournaledCalls.remove(call);
-      spooler.journalEntries(call.admission.journalPartition, call.entries, call.completion);
+      journalCall(call);
+    }
+  }
+
+  /** Call it before an answer that leaves packets in progress, whose sender may not return. */
+  void journalAdmittedEntries(Submission submission) {
+    for (PacketEntry entry : submission.entries) {
+      if (entry != null && entry.call != null) {
+        journalCall(entry.call);
+      }
     }
   }
 
@@ -204,6 +212,12 @@ final class PacketRouter {
               .map(entry -> entry.packet)
               .toList();
       spooler.spool().appendPackets(Partition.UNOPENED, packets);
+    }
+  }
+
+  private void journalCall(Call call) {
+    if (unjournaledCalls.remove(call)) {
+      spooler.journalEntries(call.admission.journalPartition, call.entries, call.completion);
     }
   }
 
@@ -313,6 +327,7 @@ final class PacketRouter {
           new Call(admission, List.copyOf(admitted.subList(start, end)), owner.getNowNanos());
       ByteBuffer body = ByteBuffer.allocate(call.entries.size() * VerdictRequest.RECORD_LENGTH);
       for (PacketEntry entry : call.entries) {
+        entry.call = call;
         Opened payment = requireNonNull(entry.payment);
         VerdictRequest.encodePayment(
             body, payment.signedPayment(), keys.getSigner().keyId(), payment.hint());

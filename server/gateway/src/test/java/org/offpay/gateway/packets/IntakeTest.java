@@ -18,6 +18,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -45,6 +47,8 @@ import org.offpay.transport.Scheduler;
 
 class IntakeTest {
   private static final long MAX_PARTITION_BYTES = 256L * PacketHeader.PACKET_LENGTH;
+  private static final int RECORD_BYTES =
+      Integer.BYTES + Short.BYTES + Long.BYTES + PacketHeader.PACKET_LENGTH;
   private static final UploadAnswer IN_PROGRESS = new UploadAnswer(List.of(RETRY), 0, null);
 
   @TempDir Path directory;
@@ -87,13 +91,40 @@ class IntakeTest {
     cluster.deferredPayments.add(PacketHeader.tryParse(packets.get(0)).paymentId());
     saturateShard(1);
     cluster.saturatedShards.clear();
+    waitUntil(() -> cluster.decisions.size() == 1 && gateway.spool.isEmpty());
 
-    waitUntil(
-        () ->
-            gateway
-                .startUpload(packets, 60_000)
-                .join()
-                .equals(new UploadAnswer(List.of(RETRY), 20, RefusalScope.SHARD)));
+    assertThat(gateway.startUpload(packets, 60_000).join())
+        .isEqualTo(new UploadAnswer(List.of(RETRY), 20, RefusalScope.SHARD));
+  }
+
+  @Test
+  void uploadPackets_shardClientIsBlocked_refusesForTheGatewayUntilItResumes() throws IOException {
+    AtomicLong skippedNanos = new AtomicLong();
+    restartGatewayWithClock(
+        () -> System.nanoTime() + skippedNanos.get(), Executors.newSingleThreadScheduledExecutor());
+    cluster.commitGate = new CompletableFuture<>();
+    CompletableFuture<Void> resumption = new CompletableFuture<>();
+    cluster.getShardClient().getScheduler().execute(resumption::join);
+    try {
+      gateway.startUpload(cluster.createPackets(1, 1));
+      waitUntil(() -> gateway.getSpoolBytes("shard-1") > 0);
+      waitUntil(gateway.intake::isRefusingForItself);
+      // A shard admits nothing behind a payment of this age.
+      skippedNanos.set(TimeUnit.SECONDS.toNanos(8));
+
+      assertThat(gateway.startUpload(cluster.createPackets(1, 1), 60_000).join().refusalScope())
+          .isEqualTo(RefusalScope.GATEWAY);
+      // The shard's admission has refused it, and the workers have not.
+      waitUntil(() -> gateway.getSpoolBytes("refused-1") > 0);
+      assertThat(gateway.getSpoolBytes("refused")).isZero();
+    } finally {
+      resumption.complete(null);
+    }
+
+    waitUntil(() -> !gateway.intake.isRefusingForItself());
+    assertThat(gateway.startUpload(cluster.createPackets(1, 1), 60_000).join().refusalScope())
+        .isEqualTo(RefusalScope.SHARD);
+    cluster.commitGate.complete(null);
   }
 
   @Test
@@ -390,8 +421,7 @@ class IntakeTest {
     assertThat(answer.results().subList(5, 10)).containsOnly(RETRY);
     assertThat(answer.refusalScope()).isEqualTo(RefusalScope.SHARD);
     assertThat(gateway.intake.isRefusingForItself()).isFalse();
-    waitUntil(() -> gateway.getSpoolBytes("refused-1") > 0);
-    assertThat(gateway.getSpoolBytes("shard-1")).isLessThan(5 * PacketHeader.PACKET_LENGTH);
+    assertOnlyOnePacketIsJournaled(/* refusedCount= */ 5);
     cluster.saturatedShards.clear();
     waitUntil(() -> cluster.decisions.size() == 11);
   }
@@ -417,11 +447,8 @@ class IntakeTest {
   @Test
   void submitUpload_answeredInProgress_isJournaledForItsShardBeforeTheCallEnds() {
     cluster.commitGate = new CompletableFuture<>();
-    List<byte[]> packets = cluster.createPackets(1, 1);
-    gateway.startUpload(packets);
-    waitUntil(() -> cluster.submittedPaymentCount.get() == 1);
 
-    UploadAnswer answer = gateway.startUpload(packets, 700).join();
+    UploadAnswer answer = startAdmittedUpload().join();
     double spooledBytes = gateway.getSpoolBytes("shard-1");
     cluster.commitGate.complete(null);
 
@@ -523,30 +550,21 @@ class IntakeTest {
   @Test
   void submitUpload_spoolWriteBlocks_answersInProgressAtTimeout() throws IOException {
     ScheduledExecutorService spoolThread = Executors.newSingleThreadScheduledExecutor();
-    ScheduledExecutorService ownerThread = Executors.newSingleThreadScheduledExecutor();
     CompletableFuture<Void> write = new CompletableFuture<>();
     spoolThread.execute(write::join);
-    gateway.close();
-    gateway =
-        new IntakeFixture(
-            cluster,
-            PacketCrypto.REAL,
-            registry ->
-                new Spool(
-                    directory.resolve("spool"),
-                    MAX_PARTITION_BYTES,
-                    registry,
-                    new Spool.Threads(
-                        Scheduler.of(ownerThread),
-                        Scheduler.of(spoolThread),
-                        Scheduler.of(spoolThread),
-                        () ->
-                            List.of(ownerThread, spoolThread)
-                                .forEach(ScheduledExecutorService::shutdownNow))));
+    long startNanos = System.nanoTime();
+    long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(500);
+    AtomicReference<LongSupplier> clock = new AtomicReference<>(() -> startNanos);
+    restartGatewayWithClock(() -> clock.get().getAsLong(), spoolThread);
     cluster.rotateKey(KeyKind.SEALING);
     cluster.downShards.add(0);
+    CompletableFuture<UploadAnswer> upload = gateway.startUpload(cluster.createPackets(1, 1), 500);
+    waitUntil(() -> gateway.getSpoolBytes("unconfirmed") > 0);
+    assertThat(upload).isNotDone();
 
-    UploadAnswer answer = gateway.startUpload(cluster.createPackets(1, 1), 3_000).join();
+    clock.set(() -> startNanos + timeoutNanos);
+    UploadAnswer answer = upload.join();
+    clock.set(() -> System.nanoTime() + timeoutNanos);
     write.complete(null);
     cluster.downShards.clear();
 
@@ -556,13 +574,12 @@ class IntakeTest {
 
   @Test
   void uploadPackets_saturatedShardFails_promisesNothing() {
-    cluster.saturatedShards.add(1);
-    assertThat(gateway.uploadPackets(cluster.createPackets(1, 1))).containsOnly(RETRY);
+    saturateShard(1);
     cluster.downShards.add(1);
     cluster.saturatedShards.clear();
 
     assertThat(uploadRequests(3, 10)).containsOnly(RETRY);
-    assertThat(gateway.getSpoolBytes("shard-1")).isLessThan(10 * PacketHeader.PACKET_LENGTH);
+    assertOnlyOnePacketIsJournaled(/* refusedCount= */ 30);
   }
 
   @Test
@@ -614,7 +631,9 @@ class IntakeTest {
     Scheduler realTime = cluster.getShardClient().getScheduler();
     AtomicLong skippedNanos = new AtomicLong();
     Path home = Files.createDirectory(directory.resolve("second"));
-    cluster = new FakeCluster(home, createOffsetScheduler(realTime, skippedNanos));
+    cluster =
+        new FakeCluster(
+            home, replaceClock(realTime, () -> realTime.getNowNanos() + skippedNanos.get()));
     Scheduler thread = cluster.getShardClient().getScheduler();
     Path spoolDirectory = Files.createDirectory(home.resolve("spool"));
     Spool.Threads threads = new Spool.Threads(thread, thread, thread, () -> {});
@@ -727,6 +746,23 @@ class IntakeTest {
     assertThat(gateway.startUpload(packets, 60_000).join()).isEqualTo(IN_PROGRESS);
   }
 
+  /** The journal may hold only the packet that saturated shard 1. */
+  private void assertOnlyOnePacketIsJournaled(int refusedCount) {
+    // An answer precedes the append to the overflow log, in the same task.
+    CompletableFuture.runAsync(
+            () -> {
+              assertThat(sumSpoolBytes("shard-1", "unopened")).isLessThanOrEqualTo(RECORD_BYTES);
+              assertThat(sumSpoolBytes("refused-1", "refused"))
+                  .isGreaterThanOrEqualTo(refusedCount * RECORD_BYTES);
+            },
+            gateway.spool.getOwner())
+        .join();
+  }
+
+  private double sumSpoolBytes(String... partitions) {
+    return Stream.of(partitions).mapToDouble(gateway::getSpoolBytes).sum();
+  }
+
   /** Repeats a packet that its shard has received, with a timeout that has passed. */
   private CompletableFuture<UploadAnswer> startAdmittedUpload() {
     List<byte[]> packets = cluster.createPackets(1, 1);
@@ -742,16 +778,17 @@ class IntakeTest {
         .toList();
   }
 
-  private static Scheduler createOffsetScheduler(Scheduler delegate, AtomicLong offsetNanos) {
+  /** Returns a scheduler whose tasks run in real time, and read the time from {@code clock}. */
+  private static Scheduler replaceClock(Scheduler delegate, LongSupplier clock) {
     return new Scheduler() {
       @Override
       public long getNowNanos() {
-        return delegate.getNowNanos() + offsetNanos.get();
+        return clock.getAsLong();
       }
 
       @Override
       public Instant getWallClockTime() {
-        return delegate.getWallClockTime().plusNanos(offsetNanos.get());
+        return delegate.getWallClockTime().plusNanos(getNowNanos() - delegate.getNowNanos());
       }
 
       @Override
@@ -759,6 +796,25 @@ class IntakeTest {
         delegate.scheduleTask(task, delayNanos);
       }
     };
+  }
+
+  /** Only the intake uses {@code clock}. Closing the gateway stops {@code diskThread}. */
+  private void restartGatewayWithClock(LongSupplier clock, ScheduledExecutorService diskThread)
+      throws IOException {
+    gateway.close();
+    ScheduledExecutorService ownerThread = Executors.newSingleThreadScheduledExecutor();
+    Spool.Threads threads =
+        new Spool.Threads(
+            replaceClock(Scheduler.of(ownerThread), clock),
+            Scheduler.of(diskThread),
+            Scheduler.of(diskThread),
+            () -> List.of(ownerThread, diskThread).forEach(ScheduledExecutorService::shutdownNow));
+    gateway =
+        new IntakeFixture(
+            cluster,
+            PacketCrypto.REAL,
+            registry ->
+                new Spool(directory.resolve("spool"), MAX_PARTITION_BYTES, registry, threads));
   }
 
   private void waitForProbe(int shard) {

@@ -47,8 +47,6 @@ final class SimulatedGateway implements Cluster, NodeCaller, Scheduler {
   /** How long the transport takes to notice a silent node. */
   private static final long SILENCE_MILLIS = 600;
 
-  private static final long SPOOL_READ_INTERVAL_MILLIS = 100;
-
   final int id;
   final int packetsPerSecond;
 
@@ -61,7 +59,6 @@ final class SimulatedGateway implements Cluster, NodeCaller, Scheduler {
   private final Set<Long> overflowIds = new HashSet<>();
   private final SpoolReader journalReader;
   private final SpoolReader overflowReader;
-  private long nextReadMillis;
   private final VirtualScheduler scheduler;
   private final List<SimulatedShard> shards;
   private final MeterRegistry registry = new SimpleMeterRegistry();
@@ -100,25 +97,18 @@ final class SimulatedGateway implements Cluster, NodeCaller, Scheduler {
 
   /** Returns whether a file of the journal holds the payment, or held it at an earlier call. */
   boolean hasJournaled(long paymentId) {
-    readSpool();
-    return journaledIds.contains(paymentId);
+    return containsPayment(journalReader, journaledIds, paymentId);
   }
 
   boolean hasOverflowed(long paymentId) {
-    readSpool();
-    return overflowIds.contains(paymentId);
+    return containsPayment(overflowReader, overflowIds, paymentId);
   }
 
-  private void readSpool() {
-    if (getNowMillis() >= nextReadMillis) {
-      nextReadMillis = getNowMillis() + SPOOL_READ_INTERVAL_MILLIS;
-      journalReader
-          .readNewPackets()
-          .forEach(packet -> journaledIds.add(SimulatedCpu.getId(packet)));
-      overflowReader
-          .readNewPackets()
-          .forEach(packet -> overflowIds.add(SimulatedCpu.getId(packet)));
+  private static boolean containsPayment(SpoolReader reader, Set<Long> readIds, long paymentId) {
+    if (!readIds.contains(paymentId)) {
+      reader.readNewPackets().forEach(packet -> readIds.add(SimulatedCpu.getId(packet)));
     }
+    return readIds.contains(paymentId);
   }
 
   double getMetric(String name, String... tags) {

@@ -234,7 +234,7 @@ final class SimulatedPhones {
       Payment payment = promise.payment();
       activeRequestCount++;
       scheduler.scheduleAfterMillis(
-          MAX_SPOOL_DELAY_MILLIS,
+          retryAfterSeconds == 0 ? SPOOL_DELAY_MILLIS : MAX_SPOOL_DELAY_MILLIS,
           () -> {
             activeRequestCount--;
             if (shards.get(payment.shard).decidedAtMillisById.containsKey(payment.id)) {

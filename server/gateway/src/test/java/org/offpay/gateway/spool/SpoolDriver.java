@@ -29,9 +29,19 @@ final class SpoolDriver {
   }
 
   SpoolDriver(Path directory, boolean isOverflowDiskBlocked) throws IOException {
+    this(directory, CAPACITY_BYTES, /* isJournalDiskBlocked= */ false, isOverflowDiskBlocked);
+  }
+
+  SpoolDriver(
+      Path directory,
+      long capacityBytes,
+      boolean isJournalDiskBlocked,
+      boolean isOverflowDiskBlocked)
+      throws IOException {
+    Scheduler journalDisk = isJournalDiskBlocked ? new VirtualScheduler() : scheduler;
     Scheduler overflowDisk = isOverflowDiskBlocked ? new VirtualScheduler() : scheduler;
-    Spool.Threads threads = new Spool.Threads(scheduler, scheduler, overflowDisk, () -> {});
-    spool = new Spool(directory, CAPACITY_BYTES, registry, threads);
+    Spool.Threads threads = new Spool.Threads(scheduler, journalDisk, overflowDisk, () -> {});
+    spool = new Spool(directory, capacityBytes, registry, threads);
   }
 
   static List<KeyedPacket> createPackets(int firstNumber, int count) {

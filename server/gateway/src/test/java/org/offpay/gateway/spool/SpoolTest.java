@@ -16,6 +16,8 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.gateway.simulation.VirtualScheduler;
 
 class SpoolTest {
@@ -203,6 +205,33 @@ class SpoolTest {
     assertThat(driver.spool.hasRoom(REFUSED_SHARD)).isTrue();
     driver.appendPackets(REFUSED_SHARD, createPackets(0, packetCount, LONG_PACKET_BYTES));
     assertThat(driver.spool.hasRoom(REFUSED_SHARD)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void hasRoom_diskIsBlocked_isFalseFromASixteenthOfTheHeapUntilAReplay(boolean isOverflow)
+      throws IOException {
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    SpoolDriver driver = new SpoolDriver(directory, heapBytes, !isOverflow, isOverflow);
+    Partition partition = new Partition(3, isOverflow);
+    // The packets share one array, so that the test needs little memory.
+    KeyedPacket longPacket = createPackets(0, 1, LONG_PACKET_BYTES).get(0);
+    int maxCount = (int) ((heapBytes / 16 - 1) / longPacket.getRecordBytes()) + 1;
+    List<KeyedPacket> packets =
+        createPackets(0, maxCount).stream()
+            .map(packet -> new KeyedPacket(packet.key(), longPacket.bytes()))
+            .toList();
+
+    driver.appendPackets(partition, packets.subList(1, maxCount));
+    assertThat(driver.spool.hasRoom(partition)).isTrue();
+    driver.appendPackets(partition, packets.subList(0, 1));
+    assertThat(driver.spool.hasRoom(partition)).isFalse();
+    assertThat(driver.spool.hasRoom(new Partition(4, isOverflow))).isFalse();
+    assertThat(driver.spool.hasRoom(new Partition(3, !isOverflow))).isTrue();
+
+    driver.replayPackets(2, number -> true);
+    assertThat(driver.decidedNumbers).hasSize(maxCount);
+    assertThat(driver.spool.hasRoom(partition)).isTrue();
   }
 
   @Test
