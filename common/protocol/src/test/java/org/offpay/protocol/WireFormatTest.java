@@ -51,9 +51,10 @@ class WireFormatTest {
         .allSatisfy(
             format -> {
               byte[] encoded = format.encodeExample();
-              encoded[0] = 3;
+              byte firstUnknownVersion = (byte) (format.name().startsWith("sync_") ? 3 : 2);
+              encoded[0] = firstUnknownVersion;
               assertThatThrownBy(() -> format.reencodeBytes(encoded))
-                  .hasMessageContaining("unsupported version 3");
+                  .hasMessageContaining("unsupported version " + firstUnknownVersion);
             });
   }
 

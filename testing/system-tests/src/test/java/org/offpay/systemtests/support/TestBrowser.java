@@ -44,6 +44,14 @@ public final class TestBrowser
   private final List<String> pageErrors = new ArrayList<>();
   private Playwright playwright;
   private Browser browser;
+  private boolean ignoresCertificateErrors;
+
+  /** For pages at a gateway's own address, whose certificate is of the test cluster's authority. */
+  public static TestBrowser createIgnoringCertificateErrors() {
+    TestBrowser testBrowser = new TestBrowser();
+    testBrowser.ignoresCertificateErrors = true;
+    return testBrowser;
+  }
 
   /** Writes {@code target/screenshots/NAME.png}. */
   public static void saveScreenshot(Page page, String name) {
@@ -76,19 +84,19 @@ public final class TestBrowser
             Map.entry("PLAYWRIGHT_NODEJS_PATH", requireProgram("node").toString()),
             Map.entry("PLAYWRIGHT_SKIP_BROWSER_DOWNLOAD", "1"));
     playwright = Playwright.create(new CreateOptions().setEnv(environment));
+    List<String> arguments = new ArrayList<>();
+    arguments.add("--disable-gpu");
+    arguments.add("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE localhost, EXCLUDE 127.*");
+    if (ignoresCertificateErrors) {
+      arguments.add("--ignore-certificate-errors");
+    }
     browser =
         playwright
             .chromium()
             .launch(
                 new LaunchOptions()
                     .setExecutablePath(requireProgram("chromium"))
-                    .setArgs(
-                        List.of(
-                            "--disable-gpu",
-                            // A gateway's own address has a certificate of the test cluster's
-                            // authority.
-                            "--ignore-certificate-errors",
-                            "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE localhost, EXCLUDE 127.*")));
+                    .setArgs(arguments));
   }
 
   @Override

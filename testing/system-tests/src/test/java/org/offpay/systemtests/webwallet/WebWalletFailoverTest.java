@@ -17,7 +17,7 @@ import org.offpay.systemtests.support.TestCluster;
 /** The web wallet at a gateway's own address, with the real cross-origin rules of a browser. */
 class WebWalletFailoverTest {
   @RegisterExtension final TestCluster test = new TestCluster(new LocalClusterOptions(1, 2));
-  @RegisterExtension final TestBrowser browser = new TestBrowser();
+  @RegisterExtension final TestBrowser browser = TestBrowser.createIgnoringCertificateErrors();
   @RegisterExtension final Phones phones = new Phones(test, browser);
 
   @Test
