@@ -46,6 +46,7 @@ LOAD_REGRESSIONS = {
     "full_disk_multiplies_copies",
     "hangups_from_many_addresses_close_gateway",
     "outage_stalls_starved_gateway",
+    "read_only_spool_discards_packets",
     "second_pause_expires_waiting_uploads",
     "short_pause_expires_waiting_upload",
     "short_pauses_expire_timely_uploads",

@@ -22,6 +22,9 @@ def encode_packets(packets):
     )
 
 
+# One of two gateways admits half of a shard's burst queue and half of its credit, and refuses more.
+MAX_ADMITTED_COUNT = (8_192 + 1_536) // 2
+COPY_RECORD_BYTES = 337
 PACKET_COUNT = int(os.environ.get("COUNT", 12_000))
 cluster, client = start_test_cluster("full_disk_copies", gateway_count=2, shard_count=1)
 payee = client.create_wallet("payee")
@@ -65,8 +68,9 @@ for index, connection in enumerate(connections):
         {"Content-Type": "application/octet-stream"},
     )
     connection.close()
-if not wait_until(lambda: count_copy_bytes("-2_*") > 100_000, 20, 0.05):
-    raise RuntimeError("expected copies of waiting hang-ups; raise COUNT")
+expected_bytes = MAX_ADMITTED_COUNT * COPY_RECORD_BYTES
+if not wait_until(lambda: count_copy_bytes("-2_*") >= expected_bytes, 20, 0.05):
+    raise RuntimeError(f"expected {expected_bytes} bytes of copies of waiting hang-ups")
 cluster.kill_servers("gateway-0")
 initial_bytes = count_copy_bytes()
 for _round_index in range(7):
