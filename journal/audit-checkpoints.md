@@ -12,6 +12,8 @@ It replayed every retained event on one stream, at 11,000 a second, which is 10 
 | A hash chain in the ledger, or the segments' checksums through the API | Not built. Either is the nodes' own claim about bytes that nobody reads, and their scrubbers already check those. |
 | **Hash blocks of 1,000 events, and read a random sample again** | It needs nothing from the servers, and they cannot predict it. One changed block is found only with the probability of being drawn; a change of any balance is always found. |
 
+The first version drew the sample at each run, so repeating an audit that had found a changed block usually passed. The checkpoint now fixes the order, and only an audit that passes replaces it.
+
 | To match a new refund with an old payment | Verdict |
 |---|---|
 | Ask the ledger | Not built. A compensation names only the payment's id, which has no index. |

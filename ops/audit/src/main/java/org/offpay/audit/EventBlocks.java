@@ -12,6 +12,7 @@ import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,6 +21,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import org.offpay.api.history.Cursor;
 import org.offpay.api.history.LedgerEvent;
@@ -88,14 +90,19 @@ final class EventBlocks {
 
   /**
    * Returns retained blocks of earlier audits, with about {@code eventCount} events: each shard's
-   * last, and others that the ledger cannot predict.
+   * last, and the first in the checkpoint's random order. A failed audit keeps that checkpoint, so
+   * the next one compares the changed block again.
    */
   List<Block> selectSample(long eventCount, Cursor oldestCursor) {
     List<Block> candidates = listRetained(earlierBlocks, oldestCursor);
     Map<Integer, Block> lastByShard = new HashMap<>();
-    candidates.forEach(block -> lastByShard.put(block.shard(), block));
+    candidates.forEach(
+        block ->
+            lastByShard.merge(
+                block.shard(),
+                block,
+                BinaryOperator.maxBy(Comparator.comparingLong(Block::toPosition))));
     Set<Block> sample = new LinkedHashSet<>(lastByShard.values());
-    Collections.shuffle(candidates, new SecureRandom());
     long selectedCount = 0;
     for (int index = 0; index < candidates.size() && selectedCount < eventCount; index++) {
       sample.add(candidates.get(index));
@@ -119,6 +126,7 @@ final class EventBlocks {
   void writeState(DataOutput output, Cursor oldestCursor) throws IOException {
     List<Block> blocks = listRetained(earlierBlocks, oldestCursor);
     blocks.addAll(finishBlocks());
+    Collections.shuffle(blocks, new SecureRandom());
     output.writeInt(blocks.size());
     for (Block block : blocks) {
       output.writeInt(block.shard());
