@@ -20,7 +20,7 @@ the payers' extensions itself, again after each start, and ended a segment at ea
 The first draft let every replica defer. That loses data with one disk failure: A and C commit, C later installs a snapshot without those segments and drops its log, B does the same, and A fails.
 Now only an empty replica defers, and any other only what the leader lacks too, without which two incomplete replicas could never form a majority.
 
-**`apply` and a missing segment.** It reads an old record only for a conflict or a held claim. Putting that record in the entry would need a second round through the log, and a window of records and
+**`apply` and a missing segment.** It reads an old record only for a conflict or a claim. Putting that record in the entry would need a second round through the log, and a window of records and
 extensions that is never deferred. Instead a leader proposes either only after reading the record, and a follower that lacks it fetches that segment first, and waits. So a shard can stall if its only complete replica
 fails between the proposal and that fetch. It continues when the replica returns, without which that history is lost anyway.
 

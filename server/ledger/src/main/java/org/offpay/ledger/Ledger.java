@@ -245,6 +245,15 @@ public final class Ledger {
     return decisions;
   }
 
+  /**
+   * Reads the record of the serial of {@code signedPayment}, if there is one.
+   *
+   * @throws Archive.UnavailableException if the replica is still fetching it
+   */
+  public void requireStoredDecision(byte[] signedPayment) {
+    ArchiveQueries.findDecision(archive, new PaymentView(signedPayment));
+  }
+
   private long findStoredDecision(PaymentView payment) {
     try {
       return payment.matchDecision(ArchiveQueries.findDecision(archive, payment));

@@ -66,7 +66,8 @@ public final class NodeServer implements AutoCloseable {
   private NodeServer() {}
 
   /**
-   * Starts a node. It is ready, as {@code /ready} reports, once its replicas have caught up.
+   * Starts a node. It is ready, as {@code /ready} reports, once its replicas are current and
+   * complete.
    *
    * @param directory the node's configuration and credentials, as {@code offpay init} wrote them
    * @param dataDirectory the node's state; created if it is missing

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import org.offpay.ledgerclient.shard.ReplicaStatus;
 
-/** Decides whether a node is ready, so that an operator may stop the next one. */
+/** Decides whether a node is ready, so that an operator may stop or replace the next one. */
 final class Readiness {
   private Readiness() {}
 
@@ -23,11 +23,15 @@ final class Readiness {
       }
     }
     return statuses.stream()
-        .filter(status -> !status.caughtUp())
+        .filter(status -> !status.caughtUp() || status.missingBytes() > 0)
         .map(
             status ->
-                "the replica of shard %d is %s and has not caught up. %s"
-                    .formatted(status.shard(), status.role(), status.detail())
+                "the replica of shard %d is %s and %s. %s"
+                    .formatted(
+                        status.shard(),
+                        status.role(),
+                        status.caughtUp() ? "is incomplete" : "has not caught up",
+                        status.detail())
                     .strip())
         .findFirst()
         .or(

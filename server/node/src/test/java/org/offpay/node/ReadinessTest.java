@@ -20,6 +20,16 @@ class ReadinessTest {
   }
 
   @Test
+  void findProblem_caughtUpReplicaLacksSegments_isNotReady() {
+    ReplicaStatus incomplete =
+        new ReplicaStatus(
+            0, ReplicaRole.FOLLOWER, 1, 0, List.of(), 1, 1, true, List.of(), "", 0, 0, 0, 0, 1);
+
+    assertThat(Readiness.findProblem(List.of(incomplete), List.of(0), true))
+        .contains("the replica of shard 0 is FOLLOWER and is incomplete.");
+  }
+
+  @Test
   void findProblem_currentReplicasUnderAnUnconfirmedTopology_isNotReady() {
     assertThat(Readiness.findProblem(List.of(CAUGHT_UP), List.of(0), false)).isPresent();
   }

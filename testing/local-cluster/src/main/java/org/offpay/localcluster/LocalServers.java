@@ -24,6 +24,7 @@ import org.offpay.cluster.config.Address;
 import org.offpay.cluster.monitoring.MonitoringServer;
 import org.offpay.consensus.RaftHost;
 import org.offpay.io.FileIo;
+import org.offpay.ledgerclient.shard.ReplicaStatus;
 import org.offpay.localcluster.process.MachineCapacity;
 import org.offpay.localcluster.process.ServerProcess;
 
@@ -90,7 +91,10 @@ public final class LocalServers {
     startAll(ClusterAdmin::startWaitingShards);
   }
 
-  /** Runs {@code shardStarter} repeatedly while a server is not ready. */
+  /**
+   * Runs {@code shardStarter} repeatedly while a server is not ready. Does not wait for archive
+   * segments, which a restored cluster may get only after its start.
+   */
   public void startAll(Consumer<ClusterAdmin> shardStarter) throws IOException {
     new MonitoringTokens(directory).createTokensIfAbsent();
     List<ServerId> servers = directory.listServers();
@@ -98,7 +102,14 @@ public final class LocalServers {
       startServer(server, List.of());
     }
     try (ClusterAdmin admin = ClusterAdmin.connect(directory)) {
-      servers.forEach(server -> waitUntilReady(server, () -> shardStarter.accept(admin)));
+      for (ServerId server : servers) {
+        waitUntilReady(
+            server,
+            problem -> {
+              shardStarter.accept(admin);
+              return server.isNode() && lacksOnlySegments(admin, server.index());
+            });
+      }
     }
   }
 
@@ -118,29 +129,33 @@ public final class LocalServers {
 
   /** Waits for the server's {@code /ready} endpoint. Fails at once if any server has crashed. */
   public void waitUntilReady(ServerId server) {
-    waitUntilReady(server, () -> {});
+    waitUntilReady(server, problem -> false);
   }
 
   /** Like {@link #waitUntilReady}, but does not wait for the gateway to reach a shard. */
   public void waitUntilServing(ServerId gateway) {
-    waitUntilReady(
-        gateway, problem -> problem.endsWith(MonitoringServer.ISOLATION_PROBLEM), () -> {});
+    waitUntilReady(gateway, problem -> problem.endsWith(MonitoringServer.ISOLATION_PROBLEM));
   }
 
-  private void waitUntilReady(ServerId server, Runnable retryAction) {
-    waitUntilReady(server, problem -> false, retryAction);
+  private static boolean lacksOnlySegments(ClusterAdmin admin, int nodeId) {
+    List<ReplicaStatus> replicas =
+        admin.readNodeStatuses(List.of(nodeId)).stream()
+            .flatMap(node -> node.replicas().stream())
+            .toList();
+    return replicas.stream().allMatch(ReplicaStatus::caughtUp)
+        && replicas.stream().anyMatch(replica -> replica.missingBytes() > 0);
   }
 
-  private void waitUntilReady(ServerId server, Predicate<String> isIgnored, Runnable retryAction) {
+  /** {@code isIgnored} runs after each poll that finds the server not ready. */
+  private void waitUntilReady(ServerId server, Predicate<String> isIgnored) {
     Address address = server.getMonitoringAddress(directory.readTopology());
     MonitoringClient monitoring = new MonitoringClient(directory);
     Polling.waitForValue(
         READY_TIMEOUT,
-        () -> monitoring.findReadinessProblem(address).join().filter(isIgnored.negate()),
+        () -> monitoring.findReadinessProblem(address).join(),
         problem -> {
           checkNoCrash();
-          problem.ifPresent(text -> retryAction.run());
-          return problem.map(text -> server + " is not ready: " + text);
+          return problem.filter(isIgnored.negate()).map(text -> server + " is not ready: " + text);
         });
   }
 

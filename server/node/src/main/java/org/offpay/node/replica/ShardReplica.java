@@ -2,6 +2,7 @@ package org.offpay.node.replica;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -41,13 +42,14 @@ import org.offpay.ledger.api.ShardRequest;
 import org.offpay.ledger.api.command.AdvanceClock;
 import org.offpay.ledger.api.command.Command;
 import org.offpay.ledger.api.command.CutSnapshot;
+import org.offpay.ledger.api.command.ExcludePayment;
+import org.offpay.ledger.api.command.FileClaim;
 import org.offpay.ledger.api.command.HoldClaim;
 import org.offpay.ledger.api.command.IssueAllowance;
 import org.offpay.ledger.api.command.IssueCappedAllowance;
 import org.offpay.ledger.api.command.SetExpiryMargin;
 import org.offpay.ledger.api.query.ExpiryState;
 import org.offpay.ledger.api.query.GetDocument;
-import org.offpay.ledger.api.query.ListPayments;
 import org.offpay.ledger.api.query.Query;
 import org.offpay.ledger.api.query.ReadShard;
 import org.offpay.ledger.api.query.ScanQuery;
@@ -67,7 +69,6 @@ import org.offpay.node.proposal.ProposedEntry;
 import org.offpay.node.proposal.Proposer;
 import org.offpay.node.verdict.VerdictResources;
 import org.offpay.node.verdict.VerdictService;
-import org.offpay.protocol.Payment;
 import org.offpay.storage.StoreLimits;
 import org.offpay.storage.engine.StorageException;
 import org.offpay.transport.Futures;
@@ -208,7 +209,7 @@ public final class ShardReplica implements AutoCloseable {
 
   /** See {@link ShardHandler#decidePayments}. Copies of recorded payments do not reach the log. */
   public CompletableFuture<long[]> decidePayments(ByteBuffer payments) {
-    return decidePayments(payments, Long.MAX_VALUE);
+    return decidePayments(payments, Long.MAX_VALUE).thenApply(this::requireNoDeferral);
   }
 
   /** See {@link ShardHandler#decideOrDeferPayments}. */
@@ -226,6 +227,16 @@ public final class ShardReplica implements AutoCloseable {
           payments.get(copy);
           return screenAndDecide(copy, lookupTimeoutNanos);
         });
+  }
+
+  /** Makes a caller that does not know {@link Decision#DEFERRED} repeat the whole batch. */
+  private long[] requireNoDeferral(long[] decisions) {
+    if (Arrays.stream(decisions).anyMatch(decision -> decision == Decision.DEFERRED)) {
+      throw new RpcException(
+          RpcException.Reason.OVERLOADED,
+          "shard " + shard + ": the leader has yet to fetch the record of a payment's serial");
+    }
+    return decisions;
   }
 
   private CompletableFuture<long[]> screenAndDecide(byte[] payments, long lookupTimeoutNanos) {
@@ -452,11 +463,11 @@ public final class ShardReplica implements AutoCloseable {
   private CompletableFuture<Reply> submitCommand(Command<?> command, byte[] encoded) {
     requireLeader();
     requireEntryFormat(command);
-    if (command instanceof HoldClaim hold) {
+    Optional<byte[]> claimedPayment = findClaimedPayment(command);
+    if (claimedPayment.isPresent()) {
       // Applying it reads this record, and would wait for a segment that no member may have yet.
-      Payment payment = hold.claim().decodePayment();
-      return readLedger(
-              ledger -> ledger.query(new ListPayments(payment.payer(), payment.serial(), 1)),
+      return CompletableFuture.runAsync(
+              () -> stateMachine.getLedger().requireStoredDecision(claimedPayment.get()),
               resources.copyExecutor)
           .thenCompose(unused -> proposer.submitCommand(command, encoded));
     }
@@ -464,6 +475,17 @@ public final class ShardReplica implements AutoCloseable {
     return uncapped instanceof IssueAllowance issue
         ? submitWithinLimit(issue, () -> proposer.submitCommand(command, encoded))
         : proposer.submitCommand(command, encoded);
+  }
+
+  /** Returns the signed payment that {@code command} compares with the record of its serial. */
+  private static Optional<byte[]> findClaimedPayment(Command<?> command) {
+    Command<?> filing = command instanceof HoldClaim hold ? hold.claim() : command;
+    if (filing instanceof FileClaim claim) {
+      return Optional.of(claim.signedPayment());
+    }
+    return filing instanceof ExcludePayment exclusion
+        ? Optional.of(exclusion.signedPayment())
+        : Optional.empty();
   }
 
   /** A retry gets its stored answer even at the limit, because its money may be in escrow. */

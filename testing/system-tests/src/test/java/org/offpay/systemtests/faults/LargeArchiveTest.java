@@ -7,26 +7,38 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.commons.io.FileUtils;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.offpay.admin.ClusterDirectory;
 import org.offpay.admin.ServerId;
 import org.offpay.admin.provision.ClusterProvisioner;
+import org.offpay.cluster.config.Address;
+import org.offpay.cluster.config.Topology;
 import org.offpay.cluster.tls.TlsCredentials;
 import org.offpay.io.FileIo;
 import org.offpay.ledger.api.Decision;
 import org.offpay.ledger.api.Limits;
+import org.offpay.ledger.api.command.ExcludePayment;
+import org.offpay.ledger.api.command.FileClaim;
+import org.offpay.ledger.api.command.HoldClaim;
 import org.offpay.ledgerclient.LedgerClient;
 import org.offpay.ledgerclient.shard.PaymentSource;
+import org.offpay.ledgerclient.shard.ShardClient;
+import org.offpay.ledgerclient.shard.ShardUnavailableException;
 import org.offpay.localcluster.LocalCluster;
 import org.offpay.localcluster.LocalClusterOptions;
 import org.offpay.node.warmup.SyntheticPayer;
 import org.offpay.protocol.Outcome;
+import org.offpay.protocol.PaymentLayout;
+import org.offpay.protocol.Protocol;
 import org.offpay.protocol.WalletId;
 import org.offpay.systemtests.support.CommandResult;
 import org.offpay.systemtests.support.Restores;
@@ -37,6 +49,7 @@ import org.offpay.transport.Transport;
 class LargeArchiveTest {
   private static final int PAYER_COUNT = 50;
   private static final int ROUND_SERIAL_COUNT = 2_000;
+  private static final long REFUSED_CALL_MILLIS = 3_000;
   private static final String SEGMENT = "archive-bodies/0000000000000000000.segment";
 
   @RegisterExtension
@@ -112,13 +125,72 @@ class LargeArchiveTest {
               CommandResult.runOffpay("status", "--cluster=" + cluster.getDirectory().getPath())
                   .output())
           .contains("has yet to fetch");
+      FileClaim claim = createClaim(payee);
+      try (Transport transport = openTransport(cluster.getDirectory());
+          LedgerClient gateway = connect(transport, cluster.getDirectory())) {
+        assertOldRecordIsUnavailable(cluster, gateway, claim);
+      }
 
       Files.move(unmounted, backup);
 
       cluster.getAdmin().waitUntilHealthy(TestCluster.TIMEOUT);
       assertThat(submitPayments(cluster.getDirectory(), 0, payee, 0, ROUND_SERIAL_COUNT))
           .isEqualTo(decisions);
+      try (Transport transport = openTransport(cluster.getDirectory());
+          LedgerClient gateway = connect(transport, cluster.getDirectory())) {
+        assertThat(gateway.getShardClient().call(0, claim, TestCluster.TIMEOUT.toMillis()))
+            .succeedsWithin(TestCluster.TIMEOUT);
+      }
     }
+  }
+
+  /** Each request that reads the record must fail without blocking the shard's log. */
+  private void assertOldRecordIsUnavailable(
+      LocalCluster cluster, LedgerClient gateway, FileClaim claim) {
+    ShardClient client = gateway.getShardClient();
+    SoftAssertions softly = new SoftAssertions();
+    for (Topology.Node node : client.getTopology().nodes()) {
+      Address address = ServerId.ofNode(node.id()).getMonitoringAddress(client.getTopology());
+      softly
+          .assertThat(cluster.getAdmin().getMonitoring().findReadinessProblem(address).join())
+          .as("the readiness problem of node %d", node.id())
+          .isPresent();
+    }
+    byte[] copy = Arrays.copyOf(claim.signedPayment(), Decision.PAYMENT_LENGTH);
+    List<CompletableFuture<?>> calls =
+        List.of(
+            client.submitPayments(0, copy, PaymentSource.REPLAY, REFUSED_CALL_MILLIS),
+            client.call(0, claim, REFUSED_CALL_MILLIS),
+            client.call(0, new HoldClaim(claim), REFUSED_CALL_MILLIS),
+            client.call(
+                0,
+                new ExcludePayment(createClaim(payers.get(1).wallet()).signedPayment(), 0),
+                REFUSED_CALL_MILLIS));
+    for (CompletableFuture<?> call : calls) {
+      softly.assertThatThrownBy(call::join).hasCauseInstanceOf(ShardUnavailableException.class);
+    }
+    softly
+        .assertThatCode(
+            () -> {
+              long[] settled =
+                  submitPayments(gateway, payers.get(2), payee, 2 * ROUND_SERIAL_COUNT, 1);
+              assertThat(Decision.unpack(settled[0]).outcome()).isEqualTo(Outcome.SETTLED);
+            })
+        .as("a new payment")
+        .doesNotThrowAnyException();
+    softly.assertAll();
+  }
+
+  /** Returns a claim with a receipt for the first serial of the first payer. */
+  private FileClaim createClaim(WalletId recipient) {
+    ByteBuffer payment = ByteBuffer.allocate(Decision.PAYMENT_LENGTH);
+    appendPayment(payment, payers.get(0), 0, recipient);
+    return new FileClaim(
+        Arrays.copyOf(payment.array(), PaymentLayout.SIGNED_LENGTH),
+        Outcome.SETTLED,
+        null,
+        true,
+        0);
   }
 
   /** One follower restarts from a snapshot between an allowance's payments. */
@@ -196,11 +268,18 @@ class LargeArchiveTest {
       LedgerClient gateway, SyntheticPayer payer, WalletId recipient, int firstSerial, int count) {
     ByteBuffer batch = ByteBuffer.allocate(count * Decision.PAYMENT_LENGTH);
     IntStream.range(0, count)
-        .forEach(index -> payer.appendPayment(batch, firstSerial + index, recipient));
+        .forEach(index -> appendPayment(batch, payer, firstSerial + index, recipient));
     return gateway
         .getShardClient()
         .submitPayments(0, batch.array(), PaymentSource.UPLOAD, TestCluster.TIMEOUT.toMillis())
         .join();
+  }
+
+  /** Adds the version, without which a claim cannot be decoded. */
+  private static void appendPayment(
+      ByteBuffer batch, SyntheticPayer payer, int serial, WalletId recipient) {
+    batch.put(batch.position() + PaymentLayout.VERSION_OFFSET, (byte) Protocol.VERSION);
+    payer.appendPayment(batch, serial, recipient);
   }
 
   private static Transport openTransport(ClusterDirectory directory) throws IOException {
