@@ -61,6 +61,8 @@ class EveryPortTest {
           Map.entry(Service.STATUS, Set.of(Role.values())),
           Map.entry(Service.TOPOLOGY_OFFER, Set.of(Role.NODE)),
           Map.entry(Service.FREE_MEMORY, Set.of(Role.NODE)),
+          Map.entry(Service.NODE_LOAD, Set.of(Role.NODE, Role.OPERATOR, Role.AUDITOR)),
+          Map.entry(Service.HEALING, Set.of(Role.NODE, Role.OPERATOR, Role.AUDITOR)),
           Map.entry(Service.RAFT, Set.of(Role.NODE)),
           Map.entry(Service.RECOVERY, Set.of(Role.NODE)),
           Map.entry(Service.VERDICT_CACHE, Set.of(Role.GATEWAY)),
