@@ -2,7 +2,7 @@
 """Runs the test of each known issue. Every one is expected to fail, and no result is an error.
 
 A case exits with 1 if it shows its issue, with 0 if not, and with 2 on a set-up error.
-This program fails only if the README's known issues and the cases differ.
+This program fails only if docs/known-issues.md and the cases differ.
 
 With --regressions, it runs the scripts of fixed bugs instead, and fails unless each passes.
 Those in LOAD_REGRESSIONS run only if they are named.
@@ -23,6 +23,7 @@ from pathlib import Path
 
 DIRECTORY = Path(__file__).resolve().parent
 ROOT = DIRECTORY.parent.parent
+LIST_PATH = "docs/known-issues.md"
 LOG_DIRECTORY = ROOT / "tools/target/known-issues"
 PORTS_PER_CASE = 200
 CORES_PER_CASE = 4
@@ -141,9 +142,9 @@ def main() -> None:
             print(f"== {name}\n{(LOG_DIRECTORY / f'{name}.log').read_text()[-4_000:]}")
         sys.exit(1 if failed_names else 0)
     case_names = {path.stem for path in DIRECTORY.glob("cases/*.py")}
-    listed_names = set(re.findall(r"cases/(\w+)\.py\)", (ROOT / "README.md").read_text()))
+    listed_names = set(re.findall(r"cases/(\w+)\.py\)", (ROOT / LIST_PATH).read_text()))
     if case_names != listed_names:
-        sys.exit(f"README.md and the cases differ in {sorted(case_names ^ listed_names)}")
+        sys.exit(f"{LIST_PATH} and the cases differ in {sorted(case_names ^ listed_names)}")
     if unknown_names := set(arguments.names) - case_names:
         parser.error(f"no case is named {sorted(unknown_names)}")
     if arguments.names:
