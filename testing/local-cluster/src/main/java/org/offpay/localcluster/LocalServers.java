@@ -107,7 +107,7 @@ public final class LocalServers {
             server,
             problem -> {
               shardStarter.accept(admin);
-              return server.isNode() && lacksOnlySegments(admin, server.index());
+              return problem.contains("is incomplete") && lacksOnlySegments(admin, server.index());
             });
       }
     }
