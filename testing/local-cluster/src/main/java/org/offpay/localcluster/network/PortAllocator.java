@@ -77,6 +77,11 @@ public final class PortAllocator implements Closeable {
     return new Address(InetAddress.getLoopbackAddress().getHostAddress(), nextPort - portCount);
   }
 
+  /** Keeps other allocators from the block of {@code port}, whose own allocator has been closed. */
+  public synchronized void claimBlockOf(int port) throws IOException {
+    tryBind(port - (port - LOWEST_PORT) % BLOCK_SIZE).ifPresent(blockClaims::add);
+  }
+
   @Override
   public synchronized void close() throws IOException {
     for (ServerSocket claim : blockClaims) {

@@ -28,17 +28,19 @@ class ClusterCommandTest {
   void cluster_onlyNodeReplacedThenRestartedAndStopped_keepsTheLedger() throws IOException {
     ClusterDirectory directory = ClusterDirectory.of(root.resolve("my cluster"));
     String option = "--directory=" + directory.getPath();
-    try {
+    try (PortAllocator ports = new PortAllocator()) {
       assertThat(
               CommandResult.runOffpay("cluster", "up", option, "--nodes=1", "--gateways=1")
                   .requireSuccess())
           .contains("The cluster is healthy.");
+      // Otherwise another test can take the ports while the servers are stopped.
+      ports.claimBlockOf(directory.readTopology().getNode(0).address().port());
       try (SampleBank bank = new SampleBank(directory)) {
         SampleWallet wallet =
             bank.createPayer(bank.createWallet("Alice"), 500, AllowanceRequest.of(200)).wallet();
 
         rebootOnlyNode(directory);
-        replaceOnlyNode(directory);
+        replaceOnlyNode(directory, ports);
         assertThat(bank.readBalance(wallet).balance()).isEqualTo(300);
         CommandResult.runOffpay("cluster", "restart", option).requireSuccess();
         CommandResult.runOffpay(
@@ -96,14 +98,12 @@ class ClusterCommandTest {
   }
 
   /** The old and the new replica set have no member in common. */
-  private static void replaceOnlyNode(ClusterDirectory directory) throws IOException {
+  private static void replaceOnlyNode(ClusterDirectory directory, PortAllocator ports)
+      throws IOException {
     String option = "--cluster=" + directory.getPath();
-    try (PortAllocator ports = new PortAllocator()) {
-      String address = ports.allocatePorts(ClusterLayout.NODE_PORT_COUNT).toString();
-      CommandResult.runOffpay("topology", "add-node", address, option).requireSuccess();
-      CommandResult.runOffpay("cluster", "up", "--directory=" + directory.getPath())
-          .requireSuccess();
-    }
+    String address = ports.allocatePorts(ClusterLayout.NODE_PORT_COUNT).toString();
+    CommandResult.runOffpay("topology", "add-node", address, option).requireSuccess();
+    CommandResult.runOffpay("cluster", "up", "--directory=" + directory.getPath()).requireSuccess();
     CommandResult.runOffpay("topology", "remove", "node-0", option).requireSuccess();
   }
 }
